@@ -52,6 +52,25 @@ for address, listener in zip(sys.argv[3:], listeners if sys.argv[2] == "lazy" el
         while answer_request(listener, address.encode()) != b"rebind":
             pass
 """
+# It is slow to open its second socket. After the request "exit" it closes both, and exits later.
+DRAINING_SOURCE = """
+import select, socket, time
+addresses = {}
+for address in ("127.0.0.3", "127.0.0.1"):
+    end_time = time.monotonic() + 0.1
+    while time.monotonic() < end_time:
+        pass
+    addresses[socket.create_server((address, 8000))] = address
+request = b""
+while request != b"exit":
+    listener = select.select(addresses, [], [])[0][0]
+    with listener.accept()[0] as client:
+        request = client.recv(100)
+        client.sendall(addresses[listener].encode())
+for listener in addresses:
+    listener.close()
+time.sleep(2)
+"""
 
 
 @pytest.fixture
@@ -105,6 +124,14 @@ def test_clients_follow_a_rebind(start_service, protocol):
     for previous_address, address in zip(addresses, addresses[1:]):
         assert fetch_reply(host, b"rebind", protocol) == previous_address
         wait_until(lambda: fetch_reply(host, protocol=protocol, timeout_seconds=1) == address)
+
+
+def test_held_client_gets_its_own_socket_after_a_graceful_exit(start_service):
+    host = start_service(DRAINING_SOURCE)
+    wait_until(lambda: fetch_reply(host) == "127.0.0.1")
+    fetch_reply(host, b"exit")
+    wait_until(lambda: host.read_events("service_stopped"))
+    assert fetch_reply(host) == "127.0.0.1"
 
 
 HAS_NO_ROUTES = pytest.mark.xfail(raises=AssertionError, reason="only TCP sockets have routes")

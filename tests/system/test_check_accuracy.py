@@ -258,3 +258,18 @@ def test_client_may_not_choose_the_shell_that_the_service_also_runs(start_toy):
     raise_alert(host, b"/bin/sh /inertmissingscript")
     assert run_session(host.port, b"ROTATE") == [b"EXIT 0"]
     assert send_trigger(host, b"/bin/sh /inertotherscript") in (None, [b""])
+
+
+def test_restart_has_its_checks_before_it_has_all_its_sockets(start_toy):
+    host = start_toy("two_addresses.c", "-O1 -pthread")
+    wait_until(lambda: run_session(host.port, b"count") == [b"2"])
+    raise_alert(host, b"a" * 32 + b"AAAAAA\0\0")
+    port = get_backend_port(host)
+    crash_count = len(host.read_events("service_crashed"))
+
+    def send_variant():
+        run_session(port, b"b" * 32 + b"BBBBBB\0\0")
+        assert len(host.read_events("service_crashed")) == crash_count
+        return host.get_service_status()["execution_hit_count"] >= 3
+
+    wait_until(send_variant)

@@ -151,6 +151,20 @@ def test_start_does_not_time_out_without_the_agent(host):
     wait_until(lambda: "ActiveState=active" in read_state(host))
 
 
+def test_start_does_not_time_out_while_another_service_stops(host):
+    host.run_shell("install -d -o tocsin /var/lib/tocsin/other; touch /var/lib/tocsin/other/hold")
+    command = ["/usr/bin/python3", "/opt/server.py", "{port}", "/var/lib/tocsin/other"]
+    host.add_service(name="other", listen="127.0.0.1:7001", command=command)
+    write_exec_unit(host, f"Type=notify\nTimeoutStartSec=5\nExecStart={EXEC_COMMAND}")
+    host.start_unit("tocsin")
+    wait_until(lambda: read_log(host, "tocsin/other"))
+    host.run_shell("""sed -i 's/"other"/"renamed"/' /etc/tocsin/tocsin.toml""")
+    host.run("config", "reload")
+    assert host.run_shell("timeout 7 systemctl start store", check=False).returncode == 124
+    host.run_shell("rm /var/lib/tocsin/other/hold")
+    wait_until(lambda: "ActiveState=active" in read_state(host))
+
+
 def test_start_without_the_agent_survives_reloads_of_systemd(host):
     write_exec_unit(host, f"Type=notify\nTimeoutStartSec=3\nExecStart={EXEC_COMMAND}")
     host.run_shell("systemctl daemon-reload; systemctl stop tocsin")
@@ -170,6 +184,21 @@ def test_hung_start_is_ended_by_the_timeouts_of_the_unit(host, settings, result)
     host.start_unit("tocsin")
     host.run_shell("systemctl start --no-block store")
     wait_until(lambda: f"Result={result}" in read_state(host))
+
+
+def test_launcher_that_names_the_main_process_does_not_make_the_unit_ready(host):
+    source = f"""
+import ctypes, subprocess
+script = "until [ -e /run/proceed ]; do sleep 0.1; done; exec {SERVER_COMMAND}"
+pid = subprocess.Popen(["sh", "-c", script]).pid
+ctypes.CDLL("libsystemd.so.0").sd_notify(0, b"MAINPID=%d" % pid)
+"""
+    host.write_file("/opt/launch.py", source)
+    write_exec_unit(host, f"Type=notify\nExecStart={EXEC_PREFIX} /usr/bin/python3 /opt/launch.py")
+    host.start_unit("tocsin")
+    assert host.run_shell("timeout 3 systemctl start store", check=False).returncode == 124
+    host.run_shell("touch /run/proceed")
+    wait_until(lambda: "ActiveState=active" in read_state(host))
 
 
 def test_exec_in_a_start_script_does_not_repeat_a_broadcast(host):
@@ -237,6 +266,22 @@ def test_server_changes_its_user_in_a_unit_that_denies_privileged_calls(host, al
     host.start_unit("tocsin store")
     wait_until(lambda: "Result=success" not in read_state(host) or run_command(host, "ping"))
     assert "Result=success" in read_state(host)
+
+
+def test_syscall_allow_list_of_version_0_4_0_suffices(host):
+    filters = [
+        "@basic-io @file-system @io-event @ipc @network-io @process @signal",
+        "ioctl madvise mremap sysinfo uname",
+        "ptrace pidfd_open pidfd_getfd process_vm_readv process_vm_writev seccomp",
+    ]
+    settings = "".join(f"SystemCallFilter={calls}\n" for calls in filters)
+    write_exec_unit(host, f"{settings}Restart=no\nExecStart={EXEC_COMMAND} worker")
+    host.start_unit("tocsin store")
+    wait_until(lambda: "Result=success" not in read_state(host) or read_log(host))
+    assert "Result=success" in read_state(host)
+    assert run_command(host, "ping")
+    host.run_shell(f"kill -ABRT {host.get_service_status()['pid']}")
+    wait_until(lambda: read_log(host) == CLEAN_RESTART)
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="no process can outlive its supervisor")

@@ -170,11 +170,50 @@ def test_server_gets_one_sigterm_whatever_its_wrapper_does(service, shell, kind)
     assert service.read_log() == CLEAN_RESTART
 
 
+def test_second_daemon_saves_although_the_wrapper_withholds_sigterm(service):
+    backend = Service(service.host, service.directory / "backend")
+    backend.directory.mkdir()
+    script = """
+"$1" "$2" 0 "$4/backend" & first=$!
+"$@" & trap "kill $first $!; wait; exit" TERM
+sleep 600; exit"""
+    service.start_with_agent(script=script, stop_timeout="5s")
+    wait_until(backend.read_log)
+    service.host.run("service", "restart", "store")
+    service.wait_for_start(2)
+    assert backend.read_log()[:3] == service.read_log()[:3] == CLEAN_RESTART[:3]
+
+
+def test_stop_ends_although_the_wrapper_starts_its_server_again(service):
+    script = 'trap \'kill $!\' TERM; for _ in $(seq 100); do "$@" & wait $!; wait $!; done'
+    service.start_with_agent(script=script, stop_timeout="3s")
+    wrapper_pid = service.host.get_service_status()["pid"]
+    service.host.run("service", "restart", "store")
+    wait_until(lambda: not is_process_running(wrapper_pid))
+    service.host.wait_until_serving()
+
+
 def test_port_probe_does_not_limit_the_start_time(service):
     probe = "import socket, sys; socket.create_server(('127.0.0.1', int(sys.argv[1]))).close()"
     service.start_with_agent(script=f'"$1" -c "{probe}" "$3"; sleep 7; exec "$@"')
     service.wait_for_start(1)
     assert wait_until(lambda: service.run_command("ping"))
+
+
+def test_held_client_is_not_given_to_the_port_probe_of_a_restart(service):
+    probe = (
+        "import socket, sys, time; listener = socket.create_server(('127.0.0.1', int(sys.argv[1])))"
+        "; time.sleep(0.05)"
+    )
+    service.start_with_agent(script=f'"$1" -c "{probe}" "$3"; exec "$@"')
+    wait_until(lambda: service.run_command("ping"))
+    service.hold_path.touch()
+    service.host.run("service", "restart", "store")
+    service.host.wait_for_status(lambda status: not status["serving"])
+    with socket.create_connection(("127.0.0.1", service.host.port), TIMEOUT_SECONDS) as client:
+        client.sendall(b"ping")
+        service.hold_path.unlink()
+        assert client.recv(64)
 
 
 @pytest.mark.parametrize("probe_seconds", [0, 0.1])

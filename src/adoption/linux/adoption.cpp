@@ -70,6 +70,21 @@ Result<> start_units(std::vector<std::string> arguments) {
   return {};
 }
 
+Result<> remove_settings(const std::string& unit_name, const AdoptionContext& context,
+                         ByteView config_text, ByteView original_config_text) {
+  TOCSIN_RETURN_IF_ERROR(write_config(context.config_path, config_text));
+  // While the guard holds the ports, the service could not start without it.
+  if (Result<> reloaded = context.reload_agent(); !reloaded) {
+    TOCSIN_RETURN_IF_ERROR(write_config(context.config_path, original_config_text));
+    return reloaded;
+  }
+  std::error_code ignored_error;  // The directory stays if it has other files.
+  filesystem::remove(get_drop_in_path(unit_name), ignored_error);
+  filesystem::remove(get_drop_in_path(unit_name).parent_path(), ignored_error);
+  TOCSIN_RETURN_IF_ERROR(run_systemctl({"daemon-reload"}));
+  return {};
+}
+
 }  // namespace
 
 Path get_drop_in_path(const std::string& unit_name) {
@@ -132,18 +147,14 @@ Result<> undo_adoption(const std::string& unit_name, const AdoptionContext& cont
                       context.config_path.native(), unit_name);
   }
   TOCSIN_RETURN_IF_ERROR(remainder);
+  TOCSIN_RETURN_IF_ERROR(context.check_agent());  // Without it the unit could not start again.
+  TOCSIN_ASSIGN_OR_RETURN(dependent_units, list_dependent_units(unit_name));
   ignore_stop_signals();
-  TOCSIN_RETURN_IF_ERROR(write_config(context.config_path, text));
-  // While the guard holds the ports, the service could not start without it.
-  if (Result<> reloaded = context.reload_agent(); !reloaded) {
-    TOCSIN_RETURN_IF_ERROR(write_config(context.config_path, original_text));
-    return reloaded;
-  }
-  std::error_code ignored_error;  // The directory stays if it has other files.
-  filesystem::remove(get_drop_in_path(unit_name), ignored_error);
-  filesystem::remove(get_drop_in_path(unit_name).parent_path(), ignored_error);
-  TOCSIN_RETURN_IF_ERROR(run_systemctl({"daemon-reload"}));
-  return restart_unit(unit_name);
+  // ExecStop= may need the guard's listener to reach the service.
+  std::ignore = run_systemctl({"stop", "--", unit_name});  // It fails for a unit that was deleted.
+  Result<> removed = remove_settings(unit_name, context, text, original_text);
+  Result<> started = restart_unit(unit_name).and_then([&] { return start_units(dependent_units); });
+  return removed ? started : removed;
 }
 
 }  // namespace tocsin

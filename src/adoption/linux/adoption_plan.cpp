@@ -165,8 +165,22 @@ std::string format_replica_table(const RunningUnit& unit, const std::string& ser
                      format_toml_value(files));
 }
 
+std::string quote_unit_argument(const std::string& argument) {
+  std::string text;
+  for (const char character : argument)
+    text.append(character == '%' || character == '$' ? 2 : 1, character);
+  return format_toml_value(text);
+}
+
 std::string format_unit_settings(const RunningUnit& unit) {
   std::string text = "PIDFile=\n";
+  // systemd removes that file when the unit stops.
+  if (const std::string path = unit.get_property("PIDFile"); !path.empty())
+    text += fmt::format("ExecStopPost=-+/bin/rm -f {}\n", quote_unit_argument(path));
+  if (unit.get_property("KillMode") == "mixed" && unit.get_property("SendSIGKILL") == "yes" &&
+      unit.get_property("FinalKillSignal") == "9") {
+    text += "Environment=TOCSIN_KILL_MODE=mixed\n";
+  }
   const std::string type = unit.get_property("Type");
   if (type == "forking") text += "Type=notify\n";
   if (type == "forking" && unit.get_property("NotifyAccess") == "none")

@@ -37,6 +37,8 @@ constexpr Duration kScriptExtensionInterval = std::chrono::seconds(1);
 constexpr int kExtensionFactor = 10;
 constexpr Duration kMinExtension = std::chrono::seconds(2);
 constexpr Duration kMaxExtension = std::chrono::seconds(90);  // The default of TimeoutStartSec=.
+constexpr std::chrono::milliseconds kMinWatchdogInterval{10};
+constexpr std::chrono::milliseconds kMaxWatchdogInterval{250};
 
 struct Notification {
   std::string text;
@@ -102,6 +104,7 @@ NotificationRelay::NotificationRelay(bool has_service_manager) {
 std::vector<std::string> NotificationRelay::adapt_environment(
     std::vector<std::string> environment) const {
   std::erase(environment, "TOCSIN_NOTIFY_ACCESS=main");
+  std::erase(environment, "TOCSIN_KILL_MODE=mixed");
   if (std::erase(environment, "TOCSIN_HIDE_NOTIFY_SOCKET=1") != 0) {
     std::erase(environment, "NOTIFY_SOCKET=" + manager_path_);
   } else if (!path_.empty()) {
@@ -118,6 +121,7 @@ void NotificationRelay::relay_messages(bool is_restarting,
     // Anyone can send to an abstract socket. A task of the service may have changed its user.
     const ucred& sender = notification->sender;
     if (sender.uid != geteuid() && !is_unreaped_task(sender.pid)) continue;
+    has_received_main_id_ |= notification->text.find("MAINPID=") != std::string::npos;
     if (accepts_only_main_ && !is_main_process(sender.pid) &&
         announced_main_line_ != fmt::format("MAINPID={}", sender.pid)) {
       continue;
@@ -135,7 +139,9 @@ void NotificationRelay::relay_messages(bool is_restarting,
   }
 }
 
-void NotificationRelay::notify_readiness() const { send_message("READY=1", {}); }
+void NotificationRelay::notify_readiness() const {
+  if (!has_received_main_id_) send_message("READY=1", {});
+}
 
 void NotificationRelay::extend_start_timeout() {
   if (get_extension_timeout() > Duration::zero()) return;
@@ -156,6 +162,19 @@ void NotificationRelay::extend_start_timeout() {
 
 Duration NotificationRelay::get_extension_timeout() const {
   return manager_path_.empty() ? Duration::max() : next_extension_time_ - get_current_time();
+}
+
+Duration NotificationRelay::reset_watchdog() {
+  const char* const timeout = std::getenv("WATCHDOG_USEC");
+  if (manager_path_.empty() || timeout == nullptr) return Duration::max();
+  if (get_current_time() >= next_watchdog_time_) {
+    send_message("WATCHDOG=1", {});
+    next_watchdog_time_ =
+        get_current_time() +
+        std::clamp<std::chrono::microseconds>(std::chrono::microseconds(std::atoll(timeout) / 4),
+                                              kMinWatchdogInterval, kMaxWatchdogInterval);
+  }
+  return next_watchdog_time_ - get_current_time();
 }
 
 void NotificationRelay::send_message(const std::string& text,

@@ -26,10 +26,13 @@ class NotificationRelay {
   // one sender, so the relay applies the service's NotifyAccess=: with TOCSIN_NOTIFY_ACCESS=main it
   // accepts only processes that satisfy is_main_process or that these have named in MAINPID=.
   void relay_messages(bool is_restarting, const std::function<bool(int)>& is_main_process);
+  // Does nothing after the service has sent MAINPID=: it then reports its readiness itself.
   void notify_readiness() const;
   // While this is called repeatedly, neither the unit's start nor its watchdog times out.
   void extend_start_timeout();
   [[nodiscard]] Duration get_extension_timeout() const;
+  // Sends WATCHDOG=1 for the service if that is due. Returns the time until it is due again.
+  [[nodiscard]] Duration reset_watchdog();
 
   // True once the manager has been told STOPPING=1, after which it expects the unit to end.
   [[nodiscard]] bool has_announced_stop() const { return has_announced_stop_; }
@@ -43,10 +46,12 @@ class NotificationRelay {
   FileDescriptor socket_;
   bool accepts_only_main_ = false;
   std::string announced_main_line_;  // The latest accepted "MAINPID=...".
+  bool has_received_main_id_ = false;
   bool has_announced_stop_ = false;
   FileDescriptor extension_socket_;
   std::optional<TimePoint> first_extension_time_;
   TimePoint next_extension_time_;
+  TimePoint next_watchdog_time_;
 };
 
 }  // namespace tocsin

@@ -40,14 +40,24 @@ Result<> run_init_process(const LiveIsolation& isolation, int socket) {
   }
 }
 
+enum class Detachment : std::uint8_t { None, ProcessGroup, Session };
+
+// kill(0, ...) must not reach the supervisor, which it would even across PID namespaces. A service
+// manager starts each service as a session leader.
+Detachment choose_detachment() {
+  if (getsid(0) == getpid() && is_syscall_allowed(SYS_setsid)) return Detachment::Session;
+  return is_syscall_allowed(SYS_setpgid) ? Detachment::ProcessGroup : Detachment::None;
+}
+
 // Returns only on failure.
 Result<> run_child(const ServiceLaunch& launch, const SeccompProgram& policy, int socket,
-                   int supervisor_id, bool is_session_leader) {
+                   int supervisor_id, Detachment detachment) {
   // The parent writes once this process is traced; end of stream means that the parent has died.
   TOCSIN_RETURN_IF_ERROR(receive_exactly(socket, 1));
-  // kill(0, ...) must not reach the supervisor, which it would even across PID namespaces. A
-  // service manager starts each service as a session leader.
-  if (!is_session_leader || setsid() < 0) detach_from_terminal();
+  if (detachment == Detachment::Session) setsid();
+  if (detachment == Detachment::ProcessGroup ||
+      (detachment == Detachment::None && launch.isolation))
+    detach_from_terminal();
   if (launch.isolation) TOCSIN_RETURN_IF_ERROR(run_init_process(*launch.isolation, socket));
   TOCSIN_RETURN_IF_ERROR(enter_directory(launch.working_directory));
   TOCSIN_RETURN_IF_ERROR(policy.install());
@@ -97,14 +107,14 @@ Result<SeccompProgram> compile_live_policy(bool translates_port, bool translates
 Result<LaunchedService> launch_service(const ServiceLaunch& launch, const SeccompProgram& policy) {
   TOCSIN_ASSIGN_OR_RETURN(sockets, create_socket_pair());
   const int supervisor_id = getpid();
-  const bool is_session_leader = getsid(0) == supervisor_id;
+  static const Detachment detachment = choose_detachment();
   set_dumpable(true);  // The child inherits this, and could not be seized without it.
   const Result<int> child_id =
       fork_into_namespaces(launch.isolation ? NamespaceSet::UserMountPid : NamespaceSet::None);
   if (child_id == 0) {
     sockets.first.reset();
     const Result<> result =
-        run_child(launch, policy, sockets.second.get(), supervisor_id, is_session_leader);
+        run_child(launch, policy, sockets.second.get(), supervisor_id, detachment);
     std::ignore = send_all(sockets.second.get(), result.error().message);
     std::_Exit(kLaunchFailureStatus);
   }

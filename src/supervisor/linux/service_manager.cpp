@@ -28,6 +28,11 @@ int find_service_manager_id() {
   return getppid();
 }
 
+bool has_mixed_kill_mode() {
+  const char* const mode = std::getenv("TOCSIN_KILL_MODE");
+  return mode != nullptr && std::string_view(mode) == "mixed";
+}
+
 std::vector<std::string> readdress_variables(std::vector<std::string> environment,
                                              int supervisor_id) {
   for (const char* name : {"WATCHDOG_PID", "SYSTEMD_EXEC_PID", "LISTEN_PID"}) {

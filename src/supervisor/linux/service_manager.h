@@ -11,6 +11,8 @@ namespace tocsin {
 [[nodiscard]] bool is_below_start_script();
 // The parent of the process that the manager started, which may be a start script.
 [[nodiscard]] int find_service_manager_id();
+// True if the drop-in file states KillMode=mixed: SIGKILL for all that outlives the main process.
+[[nodiscard]] bool has_mixed_kill_mode();
 
 // The manager addresses the watchdog and passed sockets to one process. Readdresses those that name
 // supervisor_id to the caller.

@@ -93,7 +93,6 @@ std::optional<ProcessEnd> ServiceProcesses::observe_termination(const TaskEvent&
       handle_main_end(end, is_server || main_executable_ == server_executable_);
     }
   }
-  if (is_ending_by_crash_ && has_only_ignoring_processes()) return main_end_;
   if (is_server && server_id_ != 0 && !read_task_link(server_id_, "exe").empty())
     record_server_identity();
   return std::nullopt;
@@ -109,14 +108,27 @@ void ServiceProcesses::handle_crash() {
 }
 
 // A process's new children inherit the disposition. One that was signalled may have changed it.
-bool ServiceProcesses::has_only_ignoring_processes() const {
-  return std::ranges::all_of(task_ids_, [this](int id) {
-    while (task_ids_.contains(id) && !ignoring_ids_.contains(id) && !terminated_ids_.contains(id) &&
-           is_terminating_) {
-      id = read_status_number(id, is_process(id) ? "PPid" : "Tgid");
+bool ServiceProcesses::ignores_termination(int task_id) const {
+  while (task_ids_.contains(task_id) && !ignoring_ids_.contains(task_id) &&
+         !terminated_ids_.contains(task_id)) {
+    task_id = read_status_number(task_id, is_process(task_id) ? "PPid" : "Tgid");
+  }
+  return ignoring_ids_.contains(task_id);
+}
+
+void ServiceProcesses::check_survivors() {
+  if (!is_terminating_) return;
+  stall_detector_.sample_tasks(task_ids_,
+                               std::bind_front(&ServiceProcesses::ignores_termination, this));
+  if (!stall_detector_.is_idle()) return;
+  // One silent client must not delay the restart. Its worker can still save afterwards.
+  for (const int task_id : task_ids_) {
+    if (!is_process(task_id)) continue;
+    for (const int descriptor : list_task_descriptors(task_id)) {
+      const FileDescriptor socket = duplicate_task_descriptor(task_id, task_id, descriptor);
+      if (port_.is_private_socket(socket.get())) reset_tcp_connection(socket.get());
     }
-    return ignoring_ids_.contains(id);
-  });
+  }
 }
 
 void ServiceProcesses::record_server_identity() {
@@ -254,18 +266,40 @@ void ServiceProcesses::request_termination() {
   }
 }
 
+void ServiceProcesses::set_termination_deferred(bool is_deferred) {
+  is_termination_deferred_ = is_deferred;
+  if (is_terminating_ && main_id_ == 0) terminate_root_processes();
+}
+
+void ServiceProcesses::postpone_termination(Duration delay) {
+  termination_time_ = get_current_time() + delay;
+}
+
 bool ServiceProcesses::terminate_unsignalled_server() {
+  if (std::exchange(has_checked_unsignalled_server_, true)) return false;
   if (server_id_ == 0 || server_id_ == main_id_ || is_signalled_ ||
       receiver_ids_.contains(server_id_) || terminated_ids_.contains(server_id_)) {
     return false;
   }
-  terminate_process(server_id_);
+  // The wrappers' other commands have had no signal either. One in a pipeline ends with its input.
+  for (const int task_id : task_ids_) {
+    const bool is_other_command = is_process(task_id) && find_server_branch(task_id) == 0 &&
+                                  task_ids_.contains(read_status_number(task_id, "PPid")) &&
+                                  find_server_branch(read_status_number(task_id, "PPid")) != 0 &&
+                                  !receiver_ids_.contains(task_id) &&
+                                  !read_task_link(task_id, "fd/0").starts_with("pipe:");
+    if (task_id == server_id_ || is_other_command) overdue_ids_.insert(task_id);
+  }
+  for (const int process_id : overdue_ids_) terminate_process(process_id);
   return true;
 }
 
 void ServiceProcesses::terminate_root_processes() {
   if (is_signalled_) return;
-  for (const int process_id : list_root_processes()) terminate_process(process_id);
+  for (const int process_id : list_root_processes()) {
+    if (!is_termination_deferred_ || process_id == find_root_ancestor(server_id_))
+      terminate_process(process_id);
+  }
 }
 
 void ServiceProcesses::terminate_process(int process_id) {
@@ -309,7 +343,8 @@ void ServiceProcesses::observe_syscall_stop(int task_id, const Registers& regist
 }
 
 bool ServiceProcesses::is_repeated_termination(int process_id, bool is_from_supervisor) {
-  return !receiver_ids_.insert(process_id).second && is_from_supervisor &&
+  return !receiver_ids_.insert(process_id).second &&
+         (is_from_supervisor || overdue_ids_.contains(process_id)) &&
          terminated_ids_.contains(process_id) && process_id != main_id_;
 }
 
@@ -321,7 +356,7 @@ bool ServiceProcesses::needs_termination() const {
 void ServiceProcesses::check_listener() {
   if (!has_listened_ || get_current_time() < next_check_time_) return;
   next_check_time_ = get_current_time() + kCheckInterval;
-  if (is_ending_by_crash_) return;
+  if (is_ending_by_crash_) return check_survivors();
   appoint_late_successor();
   failed_check_count_ = watch_.is_listening() ? 0 : std::min(failed_check_count_ + 1, 2);
   if (failed_check_count_ == 0) {

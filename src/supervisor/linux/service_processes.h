@@ -7,6 +7,7 @@
 #include "sandbox/linux/spec/private_port.h"
 #include "supervisor/linux/listener_watch.h"
 #include "supervisor/linux/signal_relay.h"
+#include "supervisor/linux/stall_detector.h"
 
 namespace tocsin {
 
@@ -19,8 +20,8 @@ struct ProcessEnd {
 // - The *server* listens on the private port.
 // - The *main process* gets the forwarded signals, and its end is the service's. It starts as the
 //   command's process, and passes to the server's topmost ancestor if it daemonises.
-// Invariant: the run ends with processes left only if the server has crashed and they ignore
-// SIGTERM. Otherwise they get SIGTERM at most once, and the caller decides how long to wait.
+// Invariant: the run ends with processes left only if the server has crashed and they have
+// stalled. They get SIGTERM at most once, and the caller decides how long to wait.
 class ServiceProcesses {
  public:
   // Both must outlive this object.
@@ -44,11 +45,17 @@ class ServiceProcesses {
   void begin_termination(bool is_signalled);
   // Like begin_termination, and sends the first SIGTERM now.
   void request_termination();
-  // Sends SIGTERM to a server to which its wrapper has passed none on. Returns false if there is
-  // none.
+  // While it is deferred, the end of the main process leads to SIGTERM only for the server's
+  // branch.
+  void set_termination_deferred(bool is_deferred);
+  // Makes needs_termination false until `delay` has passed.
+  void postpone_termination(Duration delay);
+  // Sends SIGTERM to a server to which its wrapper has passed none on, and to its siblings. Returns
+  // false if there is none, and after the first call: a wrapper could start its server again
+  // without end.
   [[nodiscard]] bool terminate_unsignalled_server();
   // Call when SIGTERM is about to be delivered. Returns true if it is the supervisor's, and the
-  // process has had one from its parent.
+  // process has had one from its parent, or the reverse after terminate_unsignalled_server.
   [[nodiscard]] bool is_repeated_termination(int process_id, bool is_from_supervisor);
   // A shell defers its trap until its foreground command ends. So the syscalls of a server's
   // wrapper are followed after SIGTERM: if it only resumes its wait, that command gets SIGTERM.
@@ -67,6 +74,7 @@ class ServiceProcesses {
   [[nodiscard]] bool has_listened() const { return has_listened_; }
   // True from a crash that ends the run until the remaining processes have ended.
   [[nodiscard]] bool is_ending_by_crash() const { return is_ending_by_crash_; }
+  [[nodiscard]] bool have_survivors_stalled() const { return stall_detector_.is_stalled(); }
   [[nodiscard]] bool has_daemonised() const { return has_daemonised_; }
   [[nodiscard]] const std::optional<ProcessEnd>& get_main_end() const { return main_end_; }
   // True if the main process has ended without a successor, and the others must be stopped.
@@ -85,7 +93,8 @@ class ServiceProcesses {
   void record_server_identity();
   void handle_main_end(const ProcessEnd& end, bool was_server);
   void handle_crash();
-  [[nodiscard]] bool has_only_ignoring_processes() const;
+  void check_survivors();
+  [[nodiscard]] bool ignores_termination(int task_id) const;
   void appoint_late_successor();
   [[nodiscard]] int find_successor() const;
   [[nodiscard]] bool has_server_name(int process_id) const;
@@ -119,11 +128,15 @@ class ServiceProcesses {
   TimePoint termination_time_;          // With main_end_.
   bool is_terminating_ = false;
   bool is_signalled_ = false;
+  bool is_termination_deferred_ = false;
+  bool has_checked_unsignalled_server_ = false;
   bool is_ending_by_crash_ = false;
+  StallDetector stall_detector_;
   std::set<int> ignoring_ids_;  // The processes that ignored SIGTERM at the time of that crash.
   int followed_wrapper_id_ = 0;
   std::set<int> terminated_ids_;  // The supervisor has sent them SIGTERM.
   std::set<int> receiver_ids_;    // They have received SIGTERM from anyone.
+  std::set<int> overdue_ids_;     // terminate_unsignalled_server has sent it in place of a wrapper.
 
   TimePoint next_check_time_;
   int failed_check_count_ = 0;

@@ -109,6 +109,7 @@ void ServiceRun::process_events() {
   timeout_keeper_.expire_calls(task_ids_);
   reload_delay_.send_due_signal();
   processes_.check_listener();
+  if (!end_ && processes_.have_survivors_stalled()) abandon_processes();
   follow_server();
   if (is_ready_ && !end_) report_listener_change();
   if (routes_.take_due_check() && is_ready_ && !end_ && !build_report_time_ &&
@@ -121,7 +122,7 @@ void ServiceRun::process_events() {
   }
   if (end_ || !build_report_time_) return;
   if (get_current_time() >= *build_report_time_ ||
-      (!is_ready_ && has_expected_routes() &&
+      (!is_ready_ && has_expected_sockets() &&
        BlockedTaskScanner().scan_tasks({task_ids_.begin(), task_ids_.end()}, {}))) {
     report_build();
   }
@@ -175,8 +176,12 @@ void ServiceRun::request_termination() {
   processes_.request_termination();
 }
 
+bool ServiceRun::has_expected_sockets() const {
+  return counts_.probe_count >= expected_counts_.probe_count && has_expected_routes();
+}
+
 bool ServiceRun::has_expected_routes() const {
-  return routes_.list_routes().size() >= expected_route_count_;
+  return routes_.list_routes().size() >= expected_counts_.route_count;
 }
 
 bool ServiceRun::is_tracing_syscalls() const {
@@ -274,6 +279,7 @@ void ServiceRun::handle_termination(const TaskEvent& event) {
 // The listener was only a start script's test of the port, so the server's start is still to come.
 void ServiceRun::resume_startup() {
   if (std::exchange(is_ready_, false)) report_event_(ServiceStop{"the service is still starting"});
+  ++counts_.probe_count;
   is_outage_reported_ = false;
   build_report_time_.reset();
   build_flag_.clear();
@@ -453,9 +459,11 @@ void ServiceRun::handle_syscall_stop(int task_id, const Registers& registers) {
   if (!is_tracing_syscalls()) return;
   ++syscall_stop_count_;
   if (!is_ready_ && recorder_.is_complete()) {  // listen has returned.
-    if (expected_route_count_ == 0 ||
+    if ((expected_counts_.route_count == 0 && has_expected_sockets()) ||
         (is_input_syscall(task_id, registers, port_) && has_expected_routes()))
       report_build();
+    // Input can arrive before the report, since the guard stays open while the agent is away.
+    if (!is_ready_ && filters_.is_waiting_for_build()) filters_.set_build(recorder_.get_spec());
     return;
   }
   if (is_syscall_entry(registers)) {
@@ -485,6 +493,7 @@ void ServiceRun::report_build() {
   filters_.set_build(spec);
   const BuildId build_id = hasher_.compute_build_id(spec);
   reported_routes_ = routes_.list_routes();
+  counts_.route_count = std::max(counts_.route_count, reported_routes_.size());
   if (is_outage_reported_) return;
   reported_main_id_ = processes_.get_main_id();
   report_event_(RunningService{build_id, std::move(spec), port_.get_endpoint(), reported_main_id_,

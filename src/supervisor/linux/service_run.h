@@ -31,6 +31,12 @@ struct ServiceEnd {
   int signal_number = 0;     // That killed it, if any.
 };
 
+struct SocketCounts {
+  std::size_t route_count =
+      0;  // The maximum: a service may close its sockets long before it exits.
+  std::size_t probe_count = 0;  // A start script's tests of the port.
+};
+
 // Monitors one run of a live service, from its launch until its server crashes or its last process
 // exits. Every syscall is observed while a new build starts and briefly after a reload signal. At
 // other times a task stops only for signals, new tasks, exec, bind, listen and library loads.
@@ -54,19 +60,25 @@ class ServiceRun {
   void set_filters(const FilterUpdate& update) { filters_.set_filters(update); }
   // For a service that was launched with translates_packet_info.
   void translate_packet_info() { packet_info_.emplace(port_); }
-  // For a restart: the run is not ready before it has as many routes again, or kMaxReadyDelay
+  // For a restart: the run is not ready before it has as many sockets again, or kMaxReadyDelay
   // passes.
-  void expect_routes(std::size_t route_count) { expected_route_count_ = route_count; }
-  [[nodiscard]] std::size_t get_route_count() const {
-    return is_ready_ ? reported_routes_.size() : expected_route_count_;
+  void expect_sockets(const SocketCounts& counts) { expected_counts_ = counts; }
+  [[nodiscard]] SocketCounts get_socket_counts() const {
+    return is_ready_ ? counts_ : expected_counts_;
   }
   void forward_signal(const ReceivedSignal& signal);
   // See ServiceProcesses. The run then lasts until no process is left.
   void begin_termination(bool is_signalled);
   void request_termination();
+  void set_termination_deferred(bool is_deferred) {
+    processes_.set_termination_deferred(is_deferred);
+  }
+  void postpone_termination(Duration delay) { processes_.postpone_termination(delay); }
   [[nodiscard]] bool terminate_unsignalled_server() {
     return processes_.terminate_unsignalled_server();
   }
+  // Ends the run without waiting for the processes that have outlived the main one.
+  void abandon_processes() { end_ = get_main_end(); }
   // Keeps the namespaces of an ended run for a restart. The result then reaps the remaining
   // processes. Null without isolation.
   [[nodiscard]] std::unique_ptr<IdleInitProcess> release_init_process();
@@ -105,6 +117,7 @@ class ServiceRun {
   void report_build();
   [[nodiscard]] Duration get_report_timeout() const;
   [[nodiscard]] bool is_tracing_syscalls() const;
+  [[nodiscard]] bool has_expected_sockets() const;
   [[nodiscard]] bool has_expected_routes() const;
 
   FileDescriptor error_socket_;
@@ -133,7 +146,8 @@ class ServiceRun {
   bool is_ready_ = false;
   bool has_peeked_ = false;  // The service has used MSG_PEEK on a client's input.
   bool has_pending_events_ = false;
-  std::size_t expected_route_count_ = 0;
+  SocketCounts expected_counts_;
+  SocketCounts counts_;
   std::size_t syscall_stop_count_ = 0;
   std::optional<TimePoint> startup_deadline_;  // Passing it is reported, and the run continues.
   TimePoint listen_time_;

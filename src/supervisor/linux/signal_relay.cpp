@@ -3,6 +3,7 @@
 #include <sys/prctl.h>
 #include <sys/signalfd.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include "platform/clock.h"
@@ -36,7 +37,7 @@ sigset_t make_signal_set(int signal_number) {
 // Answers each signal number with "+" if manager_id has sent that signal, and consumes it.
 [[noreturn]] void run_witness(int socket, int manager_id) {
   prctl(PR_SET_NAME, "tocsin-witness");
-  start_process_group(0);
+  if (is_syscall_allowed(SYS_setpgid)) start_process_group(0);
   close_other_descriptors({socket});
   for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) close(stream);
   while (const auto request = receive_exactly(socket, 1)) {

@@ -11,6 +11,7 @@
 #include "supervisor/linux/orphaned_connections.h"
 #include "supervisor/linux/service_manager.h"
 #include "supervisor/linux/service_run.h"
+#include "supervisor/linux/stop_command.h"
 
 namespace tocsin {
 namespace {
@@ -21,6 +22,10 @@ constexpr Duration kMinLaunchInterval = 10ms;
 constexpr Duration kMaxLaunchInterval = 2s;
 // The time in which a wrapper may start its server again, before the supervisor does.
 constexpr Duration kMaxServerAbsence = 5s;
+constexpr Duration kMaxRelaunchDuration = 90s;  // The default of TimeoutStartSec=.
+// Longer than the gap between two commands of ExecStop=.
+constexpr Duration kStopCommandGap = 500ms;
+constexpr Duration kStopCommandPollInterval = 20ms;
 const ServiceEnd kRequestedRestart{"the agent restarted the service", 0, true, true};
 
 // Linux takes ephemeral ports from 32768..60999 by default, and operators rarely configure ports
@@ -51,14 +56,13 @@ class Supervisor {
                        link_.get_socket_path().native());
     }
     while (!result_) {
-      if (!settings_) notifications_.extend_start_timeout();
+      const Duration notification_timeout = suspend_unit_timeouts();
       std::array<pollfd, 3> entries = {link_.get_poll_entry(),
                                        {signals_.get_descriptor(), POLLIN, 0},
                                        {notifications_.get_descriptor(), POLLIN, 0}};
       poll_descriptors(entries, std::min({link_.get_poll_timeout(), get_service_timeout(),
                                           orphans_.get_poll_timeout(), signals_.get_poll_timeout(),
-                                          settings_ ? Duration::max()
-                                                    : notifications_.get_extension_timeout()}));
+                                          notification_timeout}));
       orphans_.close_expired_connections();
       if (entries[1].revents != 0) signals_.receive_signals();
       while (const auto signal = signals_.take_signal()) handle_signal(*signal);
@@ -89,6 +93,21 @@ class Supervisor {
     return settings_->has_stopping_predecessor && launch_time_ == TimePoint();
   }
 
+  // systemd's timers run on while the service cannot start, and while it stops or restarts inside
+  // the unit. Returns the time until the next call.
+  [[nodiscard]] Duration suspend_unit_timeouts() {
+    if (!settings_ || is_waiting_for_predecessor()) {
+      notifications_.extend_start_timeout();
+      return notifications_.get_extension_timeout();
+    }
+    const ServiceProcesses* const processes = run_ ? &run_->get_processes() : nullptr;
+    const bool is_ending = processes && processes->get_main_end() && !processes->is_terminating();
+    const bool is_relaunching =
+        get_current_time() < relaunch_deadline_ && !(processes && processes->has_listened());
+    return kill_time_ || is_ending || is_relaunching ? notifications_.reset_watchdog()
+                                                     : Duration::max();
+  }
+
   [[nodiscard]] Duration get_service_timeout() const {
     if (run_) {
       return std::min(run_->get_poll_timeout(),
@@ -112,6 +131,7 @@ class Supervisor {
     run_->process_events();
     if (run_->get_processes().has_daemonised() && !is_spawned() &&
         !std::exchange(has_notified_readiness_, true)) {
+      relay_notifications();
       notifications_.notify_readiness();  // As Type=forking would have.
     }
     if (run_->get_end()) {
@@ -130,9 +150,33 @@ class Supervisor {
     }
   }
 
+  // ExecStop= may still need the remaining processes. It may also wait for the supervisor's end,
+  // so it gets only stop_timeout. A crash is restarted without delay unless that command is
+  // certain.
+  [[nodiscard]] bool must_wait_for_stop_command() {
+    if (!has_service_manager()) return false;
+    const TimePoint time = get_current_time();
+    if (!stop_command_deadline_) {
+      stop_command_deadline_ = time + settings_->stop_timeout;
+      stop_command_time_ = time;
+    }
+    if (time >= *stop_command_deadline_) return false;
+    const StopCommandState state = read_stop_command_state();
+    if (run_->get_processes().is_ending_by_crash()) return state == StopCommandState::Running;
+    if (state != StopCommandState::Absent) stop_command_time_ = time;
+    return time < stop_command_time_ + kStopCommandGap;
+  }
+
   void stop_defunct_service() {
     const ServiceProcesses& processes = run_->get_processes();
+    if (deferral_deadline_ && get_current_time() >= *deferral_deadline_) {
+      deferral_deadline_.reset();
+      run_->set_termination_deferred(false);
+    }
     if (processes.needs_termination()) {
+      if (must_wait_for_stop_command()) return run_->postpone_termination(kStopCommandPollInterval);
+      if (processes.is_ending_by_crash() && has_service_manager() && has_mixed_kill_mode())
+        return run_->abandon_processes();
       // With KillSignal=SIGINT or SIGQUIT the other processes are stopping already.
       if (broadcast_stop_time_ &&
           get_current_time() - *broadcast_stop_time_ < settings_->stop_timeout) {
@@ -141,6 +185,7 @@ class Supervisor {
       return stop_service();
     }
     const std::optional<TimePoint> outage_time = processes.get_outage_time();
+    if (!outage_time && !processes.get_main_end()) stop_command_deadline_.reset();
     if (!outage_time || processes.is_terminating() || !processes.has_listened()) return;
     // A server that has closed its listener may be in a stop procedure of its own.
     const bool has_server = processes.get_server_id() != 0;
@@ -149,6 +194,7 @@ class Supervisor {
     if (get_current_time() - *outage_time <
         (has_server ? settings_->stop_timeout : kMaxServerAbsence))
       return;
+    if (must_wait_for_stop_command()) return;
     is_restarting_ = true;
     if (is_spawned() || !has_server) return stop_service();
     run_->request_termination();  // Its caller may allow it far more than stop_timeout.
@@ -172,6 +218,13 @@ class Supervisor {
     is_restarting_ = false;
     // The service manager has its own timeout.
     run_->begin_termination(signal.is_broadcast);
+    // The signal may be `kill $MAINPID` in ExecStop=, and the manager's own is then still to come.
+    const bool is_deferred = has_service_manager() && !signal.is_broadcast &&
+                             !signal.is_unit_stop &&
+                             read_stop_command_state() != StopCommandState::Absent;
+    run_->set_termination_deferred(is_deferred);
+    if (is_deferred && !deferral_deadline_)
+      deferral_deadline_ = get_current_time() + settings_->stop_timeout;
   }
 
   void stop_service() {
@@ -217,11 +270,13 @@ class Supervisor {
   void handle_end(ServiceEnd end) {
     relay_notifications();
     if (run_) previous_recorder_ = run_->get_recorder();
-    if (run_) previous_route_count_ = run_->get_route_count();
+    if (run_) previous_socket_counts_ = run_->get_socket_counts();
     auto sockets = run_ && !is_stopping_ ? run_->release_sockets() : std::vector<FileDescriptor>();
     run_.reset();
     orphans_.adopt_sockets(std::move(sockets));
     kill_time_.reset();
+    stop_command_deadline_.reset();
+    relaunch_deadline_ = get_current_time() + kMaxRelaunchDuration;
     is_restarting_ = false;
     if (is_stopping_) result_ = 0;
     broadcast_stop_time_.reset();
@@ -332,7 +387,7 @@ class Supervisor {
     run_.emplace(std::move(launched), is_isolated_, std::move(port), std::move(recorder), hasher_,
                  build_flag_, [this](const ServiceEvent& event) { report_run_event(event); });
     if (launch.translates_packet_info) run_->translate_packet_info();
-    run_->expect_routes(previous_route_count_);
+    run_->expect_sockets(previous_socket_counts_);
     run_->set_filters(filter_update_);
     return {};
   }
@@ -360,9 +415,13 @@ class Supervisor {
   Duration launch_interval_{};
   std::optional<TimePoint> kill_time_;  // Set once the service has been asked to stop.
   std::optional<TimePoint> broadcast_stop_time_;
+  std::optional<TimePoint> stop_command_deadline_;
+  TimePoint stop_command_time_;                 // When ExecStop= may last have been running.
+  std::optional<TimePoint> deferral_deadline_;  // For set_termination_deferred.
+  TimePoint relaunch_deadline_;  // Until then the next run's start is exempt from the watchdog.
   std::optional<ServiceEnd> crash_end_;  // Of the previous run, if that crashed.
   std::set<int> forwarded_signals_;      // During this run.
-  std::size_t previous_route_count_ = 0;
+  SocketCounts previous_socket_counts_;
   bool has_notified_readiness_ = false;
   bool is_restarting_ = false;
   bool is_stopping_ = false;

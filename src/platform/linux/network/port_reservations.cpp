@@ -5,31 +5,17 @@
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
-#include <sys/wait.h>
 #include <unistd.h>
 
 #include <cerrno>
 
 #include "platform/linux/network/service_socket.h"
+#include "platform/linux/process/process_control.h"
 #include "platform/socket_option.h"
 #include "platform/socket_queues.h"
 
 namespace tocsin {
 namespace {
-
-// A unit's SystemCallFilter= kills the caller of a denied syscall, so a child makes the first call.
-// The IDs of -1 make it change nothing.
-bool is_syscall_allowed(long number) {
-  if (prctl(PR_GET_SECCOMP) == 0) return true;
-  const pid_t child_id = fork();
-  if (child_id == 0) {
-    prctl(PR_SET_DUMPABLE, 0);
-    syscall(number, -1, -1, -1);
-    _exit(0);
-  }
-  int status = 0;
-  return child_id > 0 && waitpid(child_id, &status, 0) == child_id && WIFEXITED(status);
-}
 
 bool change_owner(int socket, uid_t user_id) {
   struct stat status {};

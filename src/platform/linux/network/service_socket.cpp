@@ -115,6 +115,12 @@ std::optional<Endpoint> get_bound_endpoint(int socket) {
   return decode_socket_address(read_socket_name(socket));
 }
 
+void reset_tcp_connection(int socket) {
+  if (get_socket_protocol(socket) != Protocol::Tcp || read_peer_name(socket).empty()) return;
+  const sockaddr unspecified{.sa_family = AF_UNSPEC};
+  std::ignore = connect(socket, &unspecified, sizeof(unspecified));
+}
+
 int bind_socket_address(int socket, ByteView address) {
   const auto* socket_address = reinterpret_cast<const sockaddr*>(address.data());
   return bind(socket, socket_address, address.size()) == 0 ? 0 : errno;

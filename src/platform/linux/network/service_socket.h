@@ -27,6 +27,8 @@ bool bind_to_loopback_interface(int socket);
 // Returns this host's socket address on the route to `peer`, or nothing. The port is unspecified.
 [[nodiscard]] Bytes find_route_source(ByteView peer);
 [[nodiscard]] std::optional<Endpoint> get_bound_endpoint(int socket);
+// Fails the calls of both ends with ECONNRESET. Does nothing to any other kind of socket.
+void reset_tcp_connection(int socket);
 
 // Both return 0 or an errno value.
 [[nodiscard]] int bind_socket_address(int socket, ByteView address);

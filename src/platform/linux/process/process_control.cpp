@@ -64,6 +64,18 @@ bool is_thread_of_process(int task_id, int process_id) {
   return tgkill(process_id, task_id, 0) == 0 || errno == EPERM;
 }
 
+bool is_syscall_allowed(long number) {
+  if (prctl(PR_GET_SECCOMP) == 0) return true;
+  const pid_t child_id = fork();
+  if (child_id == 0) {
+    prctl(PR_SET_DUMPABLE, 0);
+    syscall(number, -1, -1, -1);
+    _exit(0);
+  }
+  int status = 0;
+  return child_id > 0 && waitpid(child_id, &status, 0) == child_id && WIFEXITED(status);
+}
+
 bool is_kernel_at_least(const char* release) {
   utsname names{};
   return uname(&names) == 0 && strverscmp(names.release, release) >= 0;

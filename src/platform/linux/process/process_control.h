@@ -91,6 +91,10 @@ struct ProgramInvocation {
 void set_close_on_exec(int descriptor);
 [[nodiscard]] Result<> enter_directory(const std::string& working_directory);
 
+// A unit's SystemCallFilter= kills the caller of a denied syscall, so a child makes the call, with
+// arguments of -1.
+[[nodiscard]] bool is_syscall_allowed(long number);
+
 // `release` is a version of Linux, such as "6.8".
 [[nodiscard]] bool is_kernel_at_least(const char* release);
 
