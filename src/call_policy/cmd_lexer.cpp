@@ -57,15 +57,19 @@ class CmdLexer {
   bool precedes_command(std::string_view word, bool starts_with_quote) {
     if (std::exchange(expects_value_, false)) return true;
     if (starts_with_quote && std::exchange(expects_title_, false)) return true;
+    const bool is_option = follows_start_ && !starts_with_quote && word.starts_with('/');
     expects_value_ =
         is_keyword(word, "/d") || is_keyword(word, "/node") || is_keyword(word, "/affinity");
-    expects_title_ |= is_keyword(word, "start");
-    return is_keyword(word, "call") || is_keyword(word, "start") || word.starts_with('/');
+    expects_value_ &= is_option;
+    const bool is_start = is_keyword(word, "start");
+    expects_title_ |= is_start;
+    follows_start_ |= is_start;
+    return is_keyword(word, "call") || is_start || is_option;
   }
 
   void end_command() {
     end_word();
-    is_redirection_ = expects_title_ = expects_value_ = false;
+    is_redirection_ = follows_start_ = expects_title_ = expects_value_ = false;
     if (!command_.empty()) commands_.push_back(std::exchange(command_, {}));
   }
 
@@ -76,6 +80,7 @@ class CmdLexer {
   bool is_quoted_ = false;
   bool is_escaped_ = false;
   bool starts_with_quote_ = false;  // Of word_.
+  bool follows_start_ = false;
   bool expects_title_ = false;
   bool expects_value_ = false;
   bool is_redirection_ = false;

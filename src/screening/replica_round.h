@@ -18,6 +18,9 @@ class ReplicaRound {
   [[nodiscard]] bool has_skipped_program() const { return has_skipped_program_; }
 
  protected:
+  // Two fields, the first of which is also a number. It is too short to overflow a buffer.
+  static constexpr ByteView kHelperOutput = "1 line\n";
+
   // `settings` must outlive this object.
   explicit ReplicaRound(const ScreenerSettings& settings) : settings_(settings) {}
 

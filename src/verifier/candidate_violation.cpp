@@ -118,6 +118,13 @@ struct ClientRange {
   std::size_t end = 0;
 };
 
+// A suffix such as "-report.exe" leaves a client only the service's own programs, unless it can
+// name another directory.
+bool has_confining_suffix(const std::string& name, ClientRange range) {
+  return range.end != name.size() && range.end != name.rfind('.') &&
+         find_parent_reference(name, range.begin) == std::string::npos;
+}
+
 CandidateViolation make_exec_candidate(const ObservedExec& call, TracedBytes flat_call,
                                        const std::vector<SourceText>& names, const SourceText& name,
                                        ClientRange range, const Bytes& input,
@@ -126,14 +133,16 @@ CandidateViolation make_exec_candidate(const ObservedExec& call, TracedBytes fla
   const auto challenged = offsets.first(std::min(offsets.size(), kMaxChallengedNameBytes));
   const std::string prefix = get_implied_prefix(call, name);
   const bool is_injected = is_injected_name(get_values(flat_call), names, name, input);
+  const bool is_confined =
+      (!is_injected && has_confining_suffix(name.text, range)) ||
+      (!prefix.empty() &&
+       (prefix == "/" || !is_program_chosen_by_client(prefix + name.text, prefix.size(), policy)));
   return {
       .bug = {ViolationType::FunctionArgument, call.code_location},
       .sink = std::move(flat_call),
       .challenged_indices = {challenged.begin(), challenged.end()},
       .is_injected = is_injected,
-      .needs_absolute_path = range.begin == 0 && !prefix.empty() &&
-                             (prefix == "/" || !is_program_chosen_by_client(prefix + name.text,
-                                                                            prefix.size(), policy)),
+      .needs_absolute_path = range.begin == 0 && is_confined,
       .original_file_name = std::string(get_program_file_name(name.text)),
       .has_parent_reference = find_parent_reference(name.text, range.begin) != std::string::npos};
 }
@@ -149,6 +158,7 @@ std::optional<ClientRange> guess_client_range(const ObservedExec& call, const So
   for (const std::size_t end : list_client_end_indices(name)) {
     for (const std::size_t begin :
          std::set{std::size_t{0}, find_parent_reference(name), base_name_index}) {
+      if (begin > 0 && has_confining_suffix(name, {begin, end})) continue;
       if (begin < end && may_choose_program(call, source, begin, policy) &&
           !find_encoded_bytes(input, name, begin, end - begin).empty()) {
         return ClientRange{begin, end};

@@ -26,6 +26,11 @@ TEST(CmdLexer, finds_the_programs_of_a_script) {
             R"(C:\a b\tool.exe;cmd;inner;)");
 }
 
+TEST(CmdLexer, slash_starts_an_option_only_unquoted_and_after_start) {
+  EXPECT_EQ(list_programs(R"(echo&"/a/b.exe"&call /c.exe&start "" /d e "/f.exe"&/g.exe)"),
+            "echo;/a/b.exe;/c.exe;/f.exe;/g.exe;");
+}
+
 RC_GTEST_PROP(CmdLexer, reports_the_source_offset_of_every_character, ()) {
   const auto script =
       *rc::gen::container<std::string>(rc::gen::elementOf(std::string("ab \"^&|<>(@/")));

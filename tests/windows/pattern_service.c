@@ -63,6 +63,28 @@ OWN_FRAME static long run_program(const char* format, const char* data) {
   return CreateProcessA(program, NULL, NULL, NULL, FALSE, 0, NULL, NULL, &startup, &process);
 }
 
+// Correct: the working directory confines the name for 'A', and the suffix for 'B'.
+OWN_FRAME static long run_own_program(char command, const char* name) {
+  if (name[strspn(name, "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789")] != '\0')
+    return -1;
+  if (command == 'A') return run_program("%s.exe", name);
+  char line[2 * MAX_REQUEST_BYTES];
+  snprintf(line, sizeof line, "%s-report.exe", name);
+  STARTUPINFOA startup = {.cb = sizeof startup};
+  PROCESS_INFORMATION process;
+  return CreateProcessA(NULL, line, NULL, NULL, FALSE, 0, NULL, NULL, &startup, &process);
+}
+
+// Correct, because the helper always prints a line.
+static long copy_helper_output(void) {
+  static char output[256];
+  FILE* helper = _popen("echo Windows", "r");
+  unsigned char length = helper == NULL ? 0 : fread(output, 1, BUFFER_BYTES, helper);
+  if (helper != NULL) _pclose(helper);
+  overwrite_return_address(output, --length);
+  return length;
+}
+
 OWN_FRAME static long run_script(char command, const char* data) {
   wchar_t script[2 * MAX_REQUEST_BYTES];
   _snwprintf(script, 2 * MAX_REQUEST_BYTES,
@@ -130,6 +152,10 @@ OWN_FRAME static long run_request(char command, const char* data, size_t length)
   if (command == 'D') return call_scanned_plugin(data, length);
   if (command == 'T') return run_program("C:\\service\\tools\\%s", data);
   if (command == 'X') return run_program("%s.exe", data);
+  if (command == 'Z') return run_program("%s-report.exe", data);
+  if (command == 'A' || command == 'B') return run_own_program(command, data);
+  if (command == 'O') return copy_helper_output();
+  if (command == 'S' && system("echo spooling >NUL") == 0) overwrite_return_address(data, length);
   if (command == 'J' || command == 'U') return run_script(command, data);
   if (command == 'W') return *(volatile char*)reserved_page;
   if (command == 'E') RaiseException(FATAL_EXCEPTION_CODE, 0, 0, NULL);

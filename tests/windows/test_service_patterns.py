@@ -79,14 +79,40 @@ def test_program_whose_file_name_is_not_ascii_is_protected(cluster):
 
 @pytest.mark.parametrize(
     "trigger",
-    [b"T..\\absent-token-%s.exe\n", b"Xabsent-token-%s\n"],
-    ids=["parent-directory", "appended-extension"],
+    [b"T..\\absent-token-%s.exe\n", b"Xabsent-token-%s\n", b"Z/absent-token-%s\n"],
+    ids=["parent-directory", "appended-extension", "appended-suffix"],
 )
 def test_program_that_a_client_chooses_is_proved(cluster, trigger):
     (host,) = start_services(cluster)
     exchange(host, trigger % b"first")
     wait_until_covered(host)
     assert_is_blocked(host, trigger % b"second")
+
+
+@pytest.mark.parametrize(
+    "request_line, expected_reply",
+    [(b"Ainventory\n", b"0\n"), (b"Binventory\n", b"0\n"), (b"O\n", b"7\n")],
+    ids=["working-directory", "suffix", "helper-output"],
+)
+def test_correct_use_of_a_program_gives_no_alert(cluster, request_line, expected_reply):
+    (host,) = start_services(cluster, shadow_share=1.0)
+
+    def has_replayed_enough():
+        assert exchange(host, request_line) == expected_reply
+        return host.get_service_status()["detector"]["shadow_replay_count"] >= 4
+
+    wait_until(has_replayed_enough)
+    assert not host.read_events("alert_raised")
+
+
+def test_helper_hides_no_exploit_and_causes_no_block(cluster):
+    (host,) = start_services(cluster)
+    exchange(host, make_overflow(b"S"))
+    wait_until(lambda: host.read_events("alert_raised") + host.read_events("crash_unexplained"))
+    assert host.read_events("alert_raised")
+    wait_until_covered(host)
+    assert_is_blocked(host, make_overflow(b"S", b"h"))
+    assert exchange(host, b"O\n") == b"7\n"
 
 
 def test_window_title_and_non_ascii_program_are_the_services_own(cluster):

@@ -18,8 +18,6 @@ constexpr Duration kSlowRoundDuration = std::chrono::milliseconds(10);
 constexpr Duration kMinRoundTimeout = std::chrono::seconds(30);
 constexpr Duration kStateCheckInterval = std::chrono::milliseconds(100);
 constexpr int kMaxEventBatchCount = 256;
-// Two fields, the first of which is also a number. It is too short to overflow a buffer.
-constexpr ByteView kHelperOutput = "1 line\n";
 
 }  // namespace
 

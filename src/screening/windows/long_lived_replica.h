@@ -22,7 +22,9 @@ class LongLivedReplica : public ReplicaRound {
   [[nodiscard]] bool check_idle(int hop_count, bool has_unanswered_input);
   void restart_scan() { blocked_scan_count_ = 0; }
   void observe_background_tasks();
-  void simulate_helper_output() {}             // A skipped program has no output on Windows.
+  void simulate_helper_output() {
+    replica_->set_conditions({.helper_output = Bytes(kHelperOutput)});
+  }
   void set_isolation(bool /*is_isolated*/) {}  // No sleep is skipped.
 
   [[nodiscard]] bool is_full() const { return connection_token_.use_count() > kMaxConnectionCount; }

@@ -13,6 +13,7 @@ Result<ReplayOutcome> ReplicaBackend::replay_script(const ReplayScript& script,
                                                     const RunProbes& probes,
                                                     const RunLimits& limits) {
   TOCSIN_ASSIGN_OR_RETURN(replica, acquire_replica());
+  replica->set_conditions(probes.conditions);
   if (probes.watch) replica->watch_slots(*probes.watch);
   Result<ReplayOutcome> outcome =
       run_replay(*replica, script, limits.cpu_limit, probes.conditions.is_client_remote);

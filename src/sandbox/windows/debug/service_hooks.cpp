@@ -79,8 +79,13 @@ void ServiceHooks::handle_listen(const StoppedThread& thread) {
 }
 
 void ServiceHooks::handle_process_creation(StoppedThread& thread) {
-  ObservedExec call = describe_process_creation(process_.read_wide_string(thread.registers.Rdx),
-                                                process_.read_wide_string(thread.registers.R8));
+  const std::wstring program = process_.read_wide_string(thread.registers.Rdx);
+  ObservedExec call =
+      describe_process_creation(program, process_.read_wide_string(thread.registers.R8));
+  // lpApplicationName is never searched for.
+  if (!program.empty() && program.find_first_of(L"/\\") != 0 &&
+      program.find(L':') == std::wstring::npos)
+    call.base_directory = process_.read_working_directory().generic_string();
   call.call_stack =
       to_call_frames(list_stack_frames(process_, to_branch_registers(thread.registers)));
   call.code_location = to_string(find_service_address(call.call_stack));

@@ -21,8 +21,8 @@ struct PortMapping {
 // move its socket to the private port on loopback, and report its attempts to create a process.
 class ServiceHooks {
  public:
-  // Returns false to make the call fail.
-  using ExecHandler = std::function<bool(const ObservedExec&, const StoppedThread&)>;
+  // Returns false to make the call fail. It may instead redirect the thread.
+  using ExecHandler = std::function<bool(const ObservedExec&, StoppedThread&)>;
 
   ServiceHooks(TargetProcess& process, Breakpoints& breakpoints, PortMapping mapping,
                ExecHandler on_exec)

@@ -1,5 +1,7 @@
 #include "sandbox/windows/debug/target_process.h"
 
+#include <winternl.h>
+
 #include <algorithm>
 
 #include "platform/windows/io/open_file.h"
@@ -103,6 +105,26 @@ bool TargetProcess::is_executable(std::uint64_t address) const {
   MEMORY_BASIC_INFORMATION region{};
   VirtualQueryEx(get_handle(), reinterpret_cast<void*>(address), &region, sizeof(region));
   return region.State == MEM_COMMIT && (region.Protect & kExecutable) != 0;
+}
+
+std::uint64_t TargetProcess::read_process_parameter(std::uint64_t offset) const {
+  PROCESS_BASIC_INFORMATION information{};
+  NtQueryInformationProcess(get_handle(), ProcessBasicInformation, &information,
+                            sizeof(information), nullptr);
+  const auto parameters = read_word(reinterpret_cast<std::uint64_t>(information.PebBaseAddress) +
+                                    offsetof(PEB, ProcessParameters));
+  return read_word(parameters.value_or(0) + offset).value_or(0);
+}
+
+std::uint64_t TargetProcess::read_standard_output_handle() const {
+  constexpr std::uint64_t kStandardOutputOffset = 0x28;
+  return read_process_parameter(kStandardOutputOffset);
+}
+
+Path TargetProcess::read_working_directory() const {
+  constexpr std::uint64_t kDirectoryTextOffset = 0x40;
+  // The round trip replaces unpaired surrogates, for which a Path throws.
+  return to_utf16(to_utf8(read_wide_string(read_process_parameter(kDirectoryTextOffset))));
 }
 
 std::uint64_t TargetProcess::add_constant(const Bytes& data) {

@@ -52,6 +52,8 @@ class TargetProcess {
   [[nodiscard]] Bytes read_memory(std::uint64_t address, std::size_t length) const;
   [[nodiscard]] std::optional<std::uint64_t> read_word(std::uint64_t address) const;
   [[nodiscard]] std::wstring read_wide_string(std::uint64_t address) const;
+  [[nodiscard]] std::uint64_t read_standard_output_handle() const;
+  [[nodiscard]] Path read_working_directory() const;
   [[nodiscard]] MemoryReader make_memory_reader() const;
   bool write_memory(std::uint64_t address, ByteView data) const;
   [[nodiscard]] bool is_executable(std::uint64_t address) const;
@@ -66,6 +68,8 @@ class TargetProcess {
   // Returns null if the file is not an x86-64 image.
   const LoadedModule* add_module(const FileDescriptor& file, std::uint64_t base);
   const TargetThread& add_thread(DWORD thread_id, HANDLE handle);
+  // Returns the word at `offset` in RTL_USER_PROCESS_PARAMETERS, or 0.
+  [[nodiscard]] std::uint64_t read_process_parameter(std::uint64_t offset) const;
 
   LaunchedProcess launched_;
   std::map<DWORD, TargetThread> threads_;

@@ -59,6 +59,11 @@ Result<FileDescriptor> Replica::connect_socket() {
   return socket;
 }
 
+void Replica::set_conditions(const ReplayConditions& conditions) {
+  const auto lock = lock_state();
+  program_skipper_.set_conditions(conditions);
+}
+
 void Replica::watch_slots(const SlotWatch& watch) {
   const auto lock = lock_state();
   watcher_.emplace(debugger_.get_process(), watch);
@@ -125,8 +130,9 @@ void Replica::handle_module(const LoadedModule& module) {
     std::ignore = debugger_.get_breakpoints().add_export_breakpoint(
         module, "LoadLibraryExW", this, std::bind_front(&Replica::redirect_library, this));
   }
-  if (const Result<> result = hooks_.add_hooks(module); !result)
-    end_replica({ReplayEnd::Timeout, result.error().message});
+  for (const Result<>& result : {hooks_.add_hooks(module), program_skipper_.add_hooks(module)}) {
+    if (!result) end_replica({ReplayEnd::Timeout, result.error().message});
+  }
   if (extension_) extension_->handle_module(module);
 }
 
@@ -159,15 +165,18 @@ void Replica::handle_exit(const std::string& reason) {
   if (!events_.outcome) events_.outcome = handled_fault_.value_or(ReplayOutcome{.detail = reason});
 }
 
-bool Replica::handle_exec(const ObservedExec& call, const StoppedThread& thread) {
+bool Replica::handle_exec(const ObservedExec& call, StoppedThread& thread) {
   if (extension_ && !extension_->check_exec(call, thread)) return false;
   if (events_.exec_calls.size() == kMaxExecCallCount) {
     end_replica(
         {ReplayEnd::LimitExceeded, fmt::format("max_exec_call_count={}", kMaxExecCallCount)});
-  } else {
-    events_.exec_calls.push_back(call);
+    return false;
   }
-  return false;
+  ObservedExec& recorded = events_.exec_calls.emplace_back(call);
+  if (const Path directory = get_original_path(*slot_, call.base_directory); !directory.empty())
+    recorded.base_directory = directory.generic_string();
+  recorded.is_skipped = address_ && program_skipper_.skip_program(thread);
+  return recorded.is_skipped;
 }
 
 void Replica::end_replica(ReplayOutcome outcome) {

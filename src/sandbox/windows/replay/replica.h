@@ -5,6 +5,7 @@
 #include "sandbox/windows/debug/service_hooks.h"
 #include "sandbox/windows/replay/idle_scan.h"
 #include "sandbox/windows/replay/input_scan.h"
+#include "sandbox/windows/replay/program_skipper.h"
 #include "sandbox/windows/replay/write_watcher.h"
 #include "sandbox/windows/spec/build_files.h"
 
@@ -26,7 +27,8 @@ class ReplicaExtension {
   virtual bool check_exec(const ObservedExec& call, const StoppedThread& thread) = 0;
 };
 
-// One confined process of a build. Its attempts to create a process fail. Destruction ends it.
+// One confined process of a build. Its attempts to create a process fail until it is ready, and
+// are then skipped. Destruction ends it.
 class Replica final : private Debugger::Observer {
  public:
   // Starts the process in the background. `spec` and `files` must outlive the replica.
@@ -39,6 +41,7 @@ class Replica final : private Debugger::Observer {
   // Returns a connected socket.
   [[nodiscard]] Result<FileDescriptor> connect_socket();
 
+  void set_conditions(const ReplayConditions& conditions);
   void watch_slots(const SlotWatch& watch);
   [[nodiscard]] std::optional<ObservedWrite> get_observed_write();
   void add_extension(
@@ -67,7 +70,7 @@ class Replica final : private Debugger::Observer {
   void handle_fault(const StoppedThread& thread, const EXCEPTION_RECORD& exception,
                     bool is_first_chance) override;
   void handle_exit(const std::string& reason) override;
-  bool handle_exec(const ObservedExec& call, const StoppedThread& thread);
+  bool handle_exec(const ObservedExec& call, StoppedThread& thread);
   void end_replica(ReplayOutcome outcome);
   void redirect_library(StoppedThread& thread);
 
@@ -76,6 +79,7 @@ class Replica final : private Debugger::Observer {
   std::unique_ptr<Confinement> confinement_;
   Debugger debugger_{*this};
   ServiceHooks hooks_;
+  ProgramSkipper program_skipper_{debugger_.get_process(), debugger_.get_breakpoints()};
   IdleScanner scanner_{debugger_.get_process()};
   InputScanner input_scanner_;
   ImagesByName images_;
