@@ -71,6 +71,12 @@ while True:
     ctypes.CDLL("libsystemd.so.0").sd_notify(0, b"WATCHDOG=1")
     time.sleep(0.5)
 """
+INTERRUPTED_SOURCE = """
+if os.fork() == 0:
+    signal.signal(signal.SIGINT, lambda *_: save_and_exit(0.3))
+    serve_clients(records.append)
+os.wait()
+"""
 # The record "hold" makes the worker wait for the end of that connection, and then save.
 SESSION_SOURCE = """
 listener = socket.create_server(("127.0.0.1", 7000))
@@ -179,6 +185,13 @@ def test_stop_script_flushes_a_writer_after_the_main_process_has_ended(host, com
     host.run_shell("systemctl stop store")
     assert read_state_file(host) == "parcel"
     assert "timeout" not in host.run_shell("systemctl show -P Result store").stdout
+
+
+@pytest.mark.parametrize("signal_name", ["SEGV", "KILL"])
+def test_worker_gets_the_kill_signal_of_its_unit(host, signal_name):
+    main_pid = adopt_store(host, INTERRUPTED_SOURCE, "KillSignal=SIGINT")
+    kill_and_wait_for_restart(host, main_pid, signal_name)
+    assert read_state_file(host) == "parcel"
 
 
 def test_stop_command_reaches_the_service_during_an_undo(host):

@@ -181,6 +181,8 @@ std::string format_unit_settings(const RunningUnit& unit) {
       unit.get_property("FinalKillSignal") == "9") {
     text += "Environment=TOCSIN_KILL_MODE=mixed\n";
   }
+  if (unit.get_property("KillMode") == "control-group" && unit.get_property("KillSignal") != "15")
+    text += fmt::format("Environment=TOCSIN_KILL_SIGNAL={}\n", unit.get_property("KillSignal"));
   const std::string type = unit.get_property("Type");
   if (type == "forking") text += "Type=notify\n";
   if (type == "forking" && unit.get_property("NotifyAccess") == "none")

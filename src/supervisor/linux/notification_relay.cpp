@@ -104,7 +104,8 @@ NotificationRelay::NotificationRelay(bool has_service_manager) {
 std::vector<std::string> NotificationRelay::adapt_environment(
     std::vector<std::string> environment) const {
   std::erase(environment, "TOCSIN_NOTIFY_ACCESS=main");
-  std::erase(environment, "TOCSIN_KILL_MODE=mixed");
+  std::erase_if(environment,
+                [](const std::string& entry) { return entry.starts_with("TOCSIN_KILL_"); });
   if (std::erase(environment, "TOCSIN_HIDE_NOTIFY_SOCKET=1") != 0) {
     std::erase(environment, "NOTIFY_SOCKET=" + manager_path_);
   } else if (!path_.empty()) {

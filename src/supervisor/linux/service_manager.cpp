@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <csignal>
 #include <cstdio>
 #include <cstdlib>
 
@@ -31,6 +32,12 @@ int find_service_manager_id() {
 bool has_mixed_kill_mode() {
   const char* const mode = std::getenv("TOCSIN_KILL_MODE");
   return mode != nullptr && std::string_view(mode) == "mixed";
+}
+
+int get_unit_kill_signal() {
+  const char* const text = std::getenv("TOCSIN_KILL_SIGNAL");
+  const int signal_number = text != nullptr ? std::atoi(text) : 0;
+  return signal_number > 0 && signal_number < NSIG ? signal_number : SIGTERM;
 }
 
 std::vector<std::string> readdress_variables(std::vector<std::string> environment,

@@ -13,6 +13,8 @@ namespace tocsin {
 [[nodiscard]] int find_service_manager_id();
 // True if the drop-in file states KillMode=mixed: SIGKILL for all that outlives the main process.
 [[nodiscard]] bool has_mixed_kill_mode();
+// The KillSignal= that the drop-in file states for all processes of the unit, or SIGTERM.
+[[nodiscard]] int get_unit_kill_signal();
 
 // The manager addresses the watchdog and passed sockets to one process. Readdresses those that name
 // supervisor_id to the caller.

@@ -13,6 +13,7 @@
 #include "platform/linux/process/procfs.h"
 #include "supervisor/linux/input_wait.h"
 #include "supervisor/linux/orphaned_connections.h"
+#include "supervisor/linux/service_manager.h"
 
 namespace tocsin {
 namespace {
@@ -103,7 +104,7 @@ void ServiceProcesses::handle_crash() {
   termination_time_ = get_current_time();
   outage_time_ = termination_time_;
   std::ranges::copy_if(task_ids_, std::inserter(ignoring_ids_, ignoring_ids_.end()), [](int id) {
-    return (read_signal_set(id, "SigIgn") >> (SIGTERM - 1) & 1) != 0;
+    return (read_signal_set(id, "SigIgn") >> (get_unit_kill_signal() - 1) & 1) != 0;
   });
 }
 
@@ -259,7 +260,8 @@ void ServiceProcesses::begin_termination(bool is_signalled) {
 
 void ServiceProcesses::request_termination() {
   if (std::exchange(is_terminating_, true)) return;
-  if (!is_ending_by_crash_) return terminate_root_processes();
+  if (main_end_) stop_signal_ = get_unit_kill_signal();
+  if (!is_ending_by_crash_ && stop_signal_ == SIGTERM) return terminate_root_processes();
   // As systemd does after a crash, and without the delay of one generation after another.
   for (const int task_id : task_ids_) {
     if (is_process(task_id)) terminate_process(task_id);
@@ -304,7 +306,7 @@ void ServiceProcesses::terminate_root_processes() {
 
 void ServiceProcesses::terminate_process(int process_id) {
   if (!terminated_ids_.insert(process_id).second) return;
-  signal_process(process_id, SIGTERM);
+  signal_process(process_id, stop_signal_);
   signal_process(process_id, SIGCONT);
 }
 

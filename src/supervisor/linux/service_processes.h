@@ -133,6 +133,7 @@ class ServiceProcesses {
   bool is_ending_by_crash_ = false;
   StallDetector stall_detector_;
   std::set<int> ignoring_ids_;  // The processes that ignored SIGTERM at the time of that crash.
+  int stop_signal_ = SIGTERM;   // The unit's own, if the main process has ended by itself.
   int followed_wrapper_id_ = 0;
   std::set<int> terminated_ids_;  // The supervisor has sent them SIGTERM.
   std::set<int> receiver_ids_;    // They have received SIGTERM from anyone.
