@@ -1,10 +1,10 @@
 # A program that is checked first gave no alert
 
 - **Found by** independent model testers at a488f1a.
-- **Symptom.** Client-chosen programs ran without an alert after `access` or `stat`.
+- **Symptom.** Client-chosen programs ran without an alert after `access`, `stat` or `realpath`.
 - **Cause.** Neither the program nor a random token exists in a replica.
 - **Fix.** A second attempt lets one absent path that the input names look like a program. Only the next exec call
   counts, and only if it runs that path.
-- **Open.** A lookup by `open` or `realpath`, or an encoded file name, still gives no alert.
+- **Open.** A lookup by `open`, or an encoded file name, still gives no alert.
 - **Test.** `test_program_that_the_service_looks_up_first_is_proved` in `tests/system/test_proofs.py`.
-- **Expected failure.** `test_client_named_program_is_proved_behind_any_step` in `tests/system/test_open_proof_bugs.py`.
+- **Expected failure.** `test_program_that_the_service_opens_first_is_proved` in `tests/system/test_open_proof_bugs.py`.

@@ -8,6 +8,6 @@
 - **Fix.** Pipelined lines, frames, RESP arrays and HTTP requests are split. Every login attempt is replaced, and so is
   each whole value. If the replay then proves nothing, unusual values are tried with their letters and digits
   overwritten.
-- **Cost.** A few more replays for a harmless session with such a value. An exploit that needs particular letters in a
-  credential gives no alert.
+- **Cost.** A few more replays for a harmless session with such a value. It caused
+  [a regression](bug-credential-letters-hide-exploit.md).
 - **Test.** `ReplicaLogin` in `tests/binding/script_binder_test.cpp`.

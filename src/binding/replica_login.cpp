@@ -41,6 +41,7 @@ class LoginReplacer {
   LoginReplacer(const ReplayScript& script, const Session& login)
       : login_(login),
         blanked_mask_(script.blanked_credential_mask),
+        keeps_letters_(script.keeps_credential_letters),
         script_(split_messages(script, login)) {
     for (std::size_t index = 0; index < login.size(); ++index) add_labelled_sources(index);
     for (std::size_t index = 0; index < login.size(); ++index) replace_best_matches(index);
@@ -153,6 +154,7 @@ class LoginReplacer {
       auto& [range, binding] = *credential;
       handled_end = range.end;
       const bool is_blanked = should_blank(range.slice(message), binding);
+      if (is_blanked && keeps_letters_) continue;
       script_.messages[message_index].replace(range.begin, range.size(),
                                               is_blanked ? blank_credential(range.slice(message))
                                                          : Bytes(range.size(), kCredentialFiller));
@@ -165,6 +167,7 @@ class LoginReplacer {
 
   const Session& login_;
   std::uint8_t blanked_mask_;
+  bool keeps_letters_;
   ReplayScript script_;
   // The parts of the login that stand in for values of other requests.
   std::map<Bytes, Binding, std::less<>> sources_by_label_;

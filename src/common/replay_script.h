@@ -125,6 +125,8 @@ struct ReplayScript {
   // Bit i says whether unusual credential i (binding/replica_login.h) is sent with its letters and
   // digits overwritten, instead of the replica login's. Only a replayer sets it; it is not encoded.
   std::uint8_t blanked_credential_mask = 0;
+  // Those credentials are sent unchanged instead. The result must not leave the host.
+  bool keeps_credential_letters = false;
 
   bool operator==(const ReplayScript&) const = default;
 };

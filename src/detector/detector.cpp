@@ -42,6 +42,7 @@ constexpr std::size_t kAddressHintBytes = 6;
 
 constexpr std::array<Duration, 5> kRetryDelays = {200ms, 1s, 4s, 15s, 60s};
 constexpr std::size_t kMaxPendingRetryCount = 8;
+constexpr std::size_t kMaxReplyPollCount = 3;
 constexpr std::size_t kMaxDetachedJobCount = 2;
 
 struct Analysis {
@@ -215,11 +216,33 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
   void raise_alert(const Bug& bug, const ObservedSession& session, DetectionSource source) {
     if (std::ranges::count(bugs_in_analysis_, bug) > 0) return;
     bugs_in_analysis_.push_back(bug);
-    run_analysis({list_candidates(std::make_shared<ObservedSession>(session)), source,
-                  /*traces_harmless_runs=*/true},
-                 [this, bug](const Analysis&, const AnalysisResult&) {
-                   std::erase(bugs_in_analysis_, bug);
-                 });
+    run_analysis(
+        {list_candidates(std::make_shared<ObservedSession>(session)), source,
+         /*traces_harmless_runs=*/true},
+        [this, bug](const Analysis& analysis, const AnalysisResult& result) {
+          std::erase(bugs_in_analysis_, bug);
+          const ObservedSession& analysed = *analysis.candidates.front().session;
+          if (!result.finding && !result.unconfirmed_indices.empty() && !analysed.is_answered)
+            await_live_reply(bug, analysed.session_id, analysis.source, 0);
+        });
+  }
+
+  // Repeats an analysis that has preceded the reply, which shows whether a helper has refused.
+  void await_live_reply(const Bug& bug, std::uint64_t session_id, DetectionSource source,
+                        std::size_t poll_count) {
+    if (poll_count == kMaxReplyPollCount || retry_timers_.size() >= kMaxPendingRetryCount) return;
+    const auto handle_sessions = [=, this](const std::vector<ObservedSession>& sessions) {
+      const auto session = std::ranges::find(sessions, session_id, &ObservedSession::session_id);
+      if (session == sessions.end() || session->messages.empty() || pool_.is_known_bug(bug)) return;
+      if (session->is_answered) return raise_alert(bug, *session, source);
+      await_live_reply(bug, session_id, source, poll_count + 1);
+    };
+    const auto timer = retry_timers_.emplace(retry_timers_.end(), timer_.get_executor(),
+                                             kRetryDelays.at(poll_count));
+    timer->async_wait(bind_weakly([this, timer, handle_sessions](std::error_code) {
+      retry_timers_.erase(timer);
+      handlers_.get_recent_sessions(bind_weakly(handle_sessions));
+    }));
   }
 
   void run_analysis(Analysis analysis, AnalysisHandler handler) {

@@ -101,12 +101,15 @@ std::vector<Candidate> SessionSearch::take_candidates() {
 
 void SessionSearch::apply_result(const std::vector<Candidate>& candidates,
                                  const AnalysisResult& result) {
+  for (const std::size_t index : result.unconfirmed_indices)
+    unconfirmed_sessions_.insert(make_session_key(*candidates[index].session));
   for (std::size_t index = 0; index < result.examined_count; ++index) {
     const auto& session = candidates[index].session;
     const bool has_other_form = std::ranges::count(std::span(candidates).subspan(index + 1),
                                                    session, &Candidate::session) > 0 ||
                                 std::ranges::count(candidates_, session, &Candidate::session) > 0;
-    if (!has_other_form) examined_sessions_.add_session(*session);
+    if (!has_other_form && !unconfirmed_sessions_.contains(make_session_key(*session)))
+      examined_sessions_.add_session(*session);
   }
   std::size_t explained_count = result.explained_event_count;
   std::set<const ObservedSession*> causes;

@@ -83,6 +83,8 @@ class SessionSearch {
 
   EventBatch events_;
   ExaminedSessions& examined_sessions_;
+  // See AnalysisResult::unconfirmed_indices. They stay unexamined for later searches.
+  std::set<SessionKey> unconfirmed_sessions_;
   std::deque<Candidate> candidates_;
   std::size_t unexplained_count_;
   TimePoint earliest_known_bug_time_ = TimePoint::max();  // A session's last_input_time.

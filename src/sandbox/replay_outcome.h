@@ -34,9 +34,10 @@ struct ObservedExec {
   std::string base_directory{};    // What a relative `path` starts from.
   bool is_skipped = false;         // See ReplayConditions::helper_failure_mask.
   bool has_emulated_user = false;  // The caller believes that it has changed from root.
-  // For a skipped call: a hash of its environment, and whether it could read data that the replica
-  // has written, from its standard input or from a file that an argument names.
-  std::size_t environment_hash = 0;
+  // For a skipped call: its environment, or a hash of it if the replay's are too large in total,
+  // and whether it could read client data from its standard input or from a file that an argument
+  // names.
+  std::vector<std::string> environment{};
   bool has_input_stream = false;
 };
 
@@ -55,7 +56,7 @@ enum class ReplayEnd : std::uint8_t {
 
 struct ReplayOutcome {
   ReplayEnd end = ReplayEnd::Completed;
-  std::string detail;  // Names the limit, for LimitExceeded and Timeout.
+  std::string detail;  // Names the limit, for LimitExceeded, Timeout and has_skipped_sleep.
   Duration cpu_time{};
 
   // replies[i] holds what the service sent after message i was written; a greeting is part of
@@ -71,6 +72,8 @@ struct ReplayOutcome {
   std::vector<ObservedExec> exec_calls;
   Bytes stub_requests;                 // The first 64 KiB that the back-end stubs received.
   bool has_sent_end_of_input = false;  // The replay got as far as the half-close.
+  // For Completed: a task sleeps beyond the timeout, and may commit a violation afterwards.
+  bool has_skipped_sleep = false;
 
   // Memory whose corruption would explain the outcome, most likely first.
   std::vector<SlotWatch> damaged_slots;

@@ -55,7 +55,8 @@ Result<Trace> Tracer::trace_session(Replica& replica, const Session& session,
   Result<ReplayOutcome> outcome = replica.replay(session, {.half_close = options.half_close,
                                                            .timeout = options.timeout,
                                                            .work_limit = options.work_limit,
-                                                           .stop_handler = &scheduler});
+                                                           .stop_handler = &scheduler,
+                                                           .skips_long_sleeps = true});
   blocks.trim_blocks(kMaxRetainedBlockCount);
   if (!outcome) return forward_error(outcome);
 

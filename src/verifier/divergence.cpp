@@ -48,4 +48,17 @@ bool has_other_last_reply(const ReplayScript& script, const ReplayOutcome& outco
           !binding::have_same_shape(recorded.back(), outcome.replies[recorded.size() - 1]));
 }
 
+bool may_be_refusal(ByteView live_reply, const ReplayOutcome& success,
+                    const ReplayOutcome& failure) {
+  const auto get_last_reply = [](const ReplayOutcome& outcome) {
+    return outcome.replies.empty() ? ByteView() : ByteView(outcome.replies.back());
+  };
+  const ByteView acceptance = get_last_reply(success);
+  const ByteView refusal = get_last_reply(failure);
+  if (live_reply.empty()) return !acceptance.empty() && acceptance != refusal;
+  if (live_reply == acceptance) return false;
+  return live_reply == refusal || (binding::have_same_shape(live_reply, refusal) &&
+                                   !binding::have_same_shape(live_reply, acceptance));
+}
+
 }  // namespace tocsin

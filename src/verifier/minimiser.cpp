@@ -6,6 +6,7 @@
 #include <functional>
 #include <span>
 
+#include "binding/credential_values.h"
 #include "platform/clock.h"
 #include "verifier/challenger.h"
 
@@ -14,6 +15,7 @@ namespace {
 
 constexpr std::size_t kMinBlankedWordBytes = 4;
 constexpr std::size_t kMaxTrialCount = 256;
+constexpr Duration kCredentialSearchTimeout = std::chrono::seconds(1);
 
 using Indices = std::span<const std::size_t>;
 
@@ -111,7 +113,64 @@ std::vector<std::size_t> list_blankable_offsets(const Observation& observation,
   return offsets;
 }
 
+// `offsets` are those of the credentials' letters and digits, in ascending order.
+bool may_hold_credential(ByteView input, ByteView original_input, Indices offsets) {
+  const auto is_retained = [&](std::size_t offset) {
+    return input[offset] == original_input[offset];
+  };
+  while (!offsets.empty()) {
+    const binding::ByteRange first{offsets.front(), offsets.front() + 1};
+    const auto select_until = [&](binding::ByteRange range) {
+      return Indices(offsets.begin(), std::ranges::lower_bound(offsets, range.end));
+    };
+    const binding::ByteRange word_range = binding::widen_range(input, first, binding::is_word_byte);
+    const Indices word = select_until(word_range);
+    const Indices value = select_until(binding::widen_to_value(input, first));
+    const auto is_enclosed = [&](char opener, char closer) {
+      return input.substr(0, word_range.begin).ends_with(opener) &&
+             input.substr(word_range.end).starts_with(closer);
+    };
+    const bool starts_with_tag = is_enclosed('{', '}') || is_enclosed('$', '$');
+    if ((!starts_with_tag && std::ranges::all_of(word, is_retained)) ||
+        2 * std::ranges::count_if(value, is_retained) > std::ssize(value))
+      return true;
+    offsets = offsets.subspan(value.size());
+  }
+  return false;
+}
+
 }  // namespace
+
+std::optional<Observation> blank_unneeded_credential_bytes(Replayer& replayer,
+                                                           const Observation& observation,
+                                                           ByteView blanked_input) {
+  if (blanked_input.size() != observation.input.size()) return std::nullopt;
+  std::vector<std::size_t> credential_offsets;
+  for (std::size_t offset = 0; offset < blanked_input.size(); ++offset) {
+    if (blanked_input[offset] != observation.input[offset]) credential_offsets.push_back(offset);
+  }
+  // The overwritten bytes may be a branch's target, so has_same_effect would be too strict.
+  const auto describe_end = [](const Observation& run) {
+    return std::tuple(run.outcome.end, run.outcome.damaged_slots.empty(), run.candidates.empty());
+  };
+  std::optional<Observation> blanked;
+  Bytes input = observation.input;
+  bisect_removals(credential_offsets, get_current_time() + kCredentialSearchTimeout,
+                  [&](Indices offsets) {
+                    Bytes trial_input = input;
+                    for (const std::size_t offset : offsets)
+                      trial_input[offset] = blanked_input[offset];
+                    Result<Observation> trial = replayer.observe_script(
+                        replace_input(observation.script, trial_input), /*inspects_heap=*/true);
+                    if (!trial || describe_end(*trial) != describe_end(observation)) return false;
+                    blanked = std::move(*trial);
+                    input = std::move(trial_input);
+                    return true;
+                  });
+  if (!blanked || may_hold_credential(input, observation.input, credential_offsets))
+    return std::nullopt;
+  return blanked;
+}
 
 Observation drop_unneeded_messages(Replayer& replayer, Observation observation, TimePoint deadline,
                                    const std::function<bool(Observation)>& proves_same_bug) {

@@ -27,4 +27,10 @@ inline constexpr int kMaxRemovalAttemptCount = 3;
                                                               const InputRange& controlling_range,
                                                               TimePoint deadline);
 
+// `observation` has unchanged credentials, whose letters and digits blanked_input has overwritten.
+// Overwrites those that the run does not need. Returns std::nullopt if the others may be a valid
+// credential: the whole first word of a value, or more than half of its letters and digits.
+[[nodiscard]] std::optional<Observation> blank_unneeded_credential_bytes(
+    Replayer& replayer, const Observation& observation, ByteView blanked_input);
+
 }  // namespace tocsin

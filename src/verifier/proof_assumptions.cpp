@@ -124,10 +124,12 @@ class AssumptionSearch {
   // them.
   Result<bool> reaches_helper() {
     const auto list_helper_inputs = [&](const ReplayOutcome& outcome) {
-      std::vector<std::pair<Bytes, std::size_t>> inputs;
+      std::vector<Bytes> inputs;
+      std::size_t helper_count = 0;
       for (const ObservedExec& call : outcome.exec_calls) {
-        if (call.is_skipped && inputs.size() < proof_.skipped_programs.size())
-          inputs.emplace_back(flatten_exec_call(call.path, call.arguments), call.environment_hash);
+        if (!call.is_skipped || helper_count++ >= proof_.skipped_programs.size()) continue;
+        inputs.push_back(flatten_exec_call(call.path, call.arguments));
+        inputs.insert(inputs.end(), call.environment.begin(), call.environment.end());
       }
       return inputs;
     };
@@ -145,15 +147,14 @@ class AssumptionSearch {
     const auto original_inputs = list_helper_inputs(observation_.outcome);
     if (inputs == original_inputs) return false;
     if (inputs.size() != original_inputs.size()) return true;
-    // Arguments that hold a time or a temporary name differ in every run.
+    // Arguments and variables that hold a time, a port or a temporary name differ in every run.
     TOCSIN_ASSIGN_OR_RETURN(repetition, replayer_.replay_script(observation_.script));
     const auto repeated_inputs = list_helper_inputs(repetition);
     const Bytes changed_input = concatenate_messages(changed.messages);
     for (std::size_t index = 0; index < inputs.size(); ++index) {
       if (inputs[index] == original_inputs[index]) continue;
-      if (inputs[index].second != original_inputs[index].second ||
-          index >= repeated_inputs.size() || repeated_inputs[index] == original_inputs[index] ||
-          has_changed_bytes(inputs[index].first, changed_input, observation_.input))
+      if (index >= repeated_inputs.size() || repeated_inputs[index] == original_inputs[index] ||
+          has_changed_bytes(inputs[index], changed_input, observation_.input))
         return true;
     }
     return false;

@@ -5,6 +5,7 @@
 #include "binding/replica_login.h"
 #include "binding/reply_comparison.h"
 #include "verifier/divergence.h"
+#include "verifier/minimiser.h"
 #include "verifier/session_input.h"
 
 namespace tocsin {
@@ -40,7 +41,8 @@ Result<ReplayOutcome> Replayer::replay_script(const ReplayScript& script, const 
       (outcome.end == ReplayEnd::LimitExceeded && limits.cpu_limit < max_cpu_limit)) {
     return report_exceeded_budget(outcome.detail);
   }
-  statistics_.has_reached_replica_limit |= outcome.end == ReplayEnd::LimitExceeded;
+  statistics_.has_reached_replica_limit |=
+      outcome.end == ReplayEnd::LimitExceeded || outcome.has_skipped_sleep;
   return outcome;
 }
 
@@ -51,13 +53,25 @@ Result<Observation> Replayer::observe_script(const ReplayScript& script, bool in
   const std::size_t count =
       binding::count_unusual_credentials(script, backend_.get_settings().login);
   const std::size_t single_count = count > 1 ? std::min(count, kMaxAmbiguousMatchCount) : 0;
+  const auto shows_more = [&](const Observation& other) {
+    return !other.candidates.empty() ||
+           (shows_nothing(observation.outcome) && !shows_nothing(other.outcome));
+  };
+  std::vector<std::pair<ReplayScript, Bytes>> blanked_trials;
   for (std::size_t index = 0; count > 0 && index <= single_count; ++index) {
     ReplayScript alternative = script;
     alternative.blanked_credential_mask = index < single_count ? 1U << index : UINT8_MAX;
     TOCSIN_ASSIGN_OR_RETURN(other, observe_with_bindings(alternative, inspects_heap));
-    if (!other.candidates.empty() ||
-        (shows_nothing(observation.outcome) && !shows_nothing(other.outcome)))
-      return other;
+    if (shows_more(other)) return other;
+    blanked_trials.emplace_back(std::move(alternative), std::move(other.input));
+  }
+  // The exploit may also need some of the letters, such as the name of a hash scheme.
+  for (auto& [alternative, blanked_input] : blanked_trials) {
+    alternative.keeps_credential_letters = true;
+    TOCSIN_ASSIGN_OR_RETURN(other, observe_with_bindings(alternative, inspects_heap));
+    if (!shows_more(other)) continue;
+    if (auto blanked = blank_unneeded_credential_bytes(*this, other, blanked_input))
+      return std::move(*blanked);
   }
   return observation;
 }

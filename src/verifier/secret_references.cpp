@@ -8,16 +8,33 @@
 namespace tocsin {
 namespace {
 
-// A reference is this tag, the word's length and its hash in one byte each, and padding.
-constexpr ByteView kTag = "\xff<ref>";
-constexpr std::size_t kMinSecretBytes = kTag.size() + 2;
+// A reference is this tag, the word's length, a salt and its hash in one byte each, and padding.
+constexpr ByteView kTag = "\xff<ref";
+constexpr std::size_t kMinSecretBytes = kTag.size() + 3;
 
 using WordsByLength = std::map<std::size_t, std::vector<Bytes>, std::greater<>>;
 
-char hash_word(ByteView word) {
+char hash_word(ByteView word, char salt) {
   std::uint32_t hash = 2166136261;  // FNV-1a.
-  for (const char byte : word) hash = (hash ^ static_cast<std::uint8_t>(byte)) * 16777619;
+  for (const char byte : salt + Bytes(word) + salt)
+    hash = (hash ^ static_cast<std::uint8_t>(byte)) * 16777619;
   return static_cast<char>(hash >> 24);
+}
+
+auto find_word(const std::vector<Bytes>& words, char salt, char hash) {
+  return std::ranges::find(words, hash, [&](const Bytes& word) { return hash_word(word, salt); });
+}
+
+// Chooses a salt with which no earlier one of `words` has the same hash.
+Bytes make_reference(const std::vector<Bytes>& words, const Bytes& word) {
+  char salt = 0;
+  for (unsigned value = 0; value <= UINT8_MAX; ++value) {
+    salt = static_cast<char>(value);
+    if (*find_word(words, salt, hash_word(word, salt)) == word) break;
+  }
+  Bytes reference = Bytes(kTag) + static_cast<char>(word.size()) + salt + hash_word(word, salt);
+  reference.resize(word.size(), '\xff');
+  return reference;
 }
 
 WordsByLength list_secret_words(const std::vector<Bytes>& private_texts) {
@@ -57,11 +74,9 @@ bool redact_secrets(ReplayScript& script, const std::vector<Bytes>& private_text
     Bytes& message = script.messages[message_index];
     for (const auto& [length, words] : words_by_length) {
       for (const Bytes& word : words) {
-        Bytes reference = Bytes(kTag) + static_cast<char>(length) + hash_word(word);
-        reference.resize(length, '\xff');
         for (std::size_t offset = 0; (offset = message.find(word, offset)) != Bytes::npos;
              offset += length)
-          message.replace(offset, length, reference);
+          message.replace(offset, length, make_reference(words, word));
       }
     }
   }
@@ -81,8 +96,8 @@ bool restore_secrets(ReplayScript& script, const std::vector<Bytes>& private_tex
 
       const auto words = words_by_length.find(length);
       if (words == words_by_length.end() || offset + length > message.size()) continue;
-      const auto word =
-          std::ranges::find(words->second, message[offset + kTag.size() + 1], hash_word);
+      const auto word = find_word(words->second, message[offset + kTag.size() + 1],
+                                  message[offset + kTag.size() + 2]);
       if (word != words->second.end()) message.replace(offset, length, *word);
     }
   }

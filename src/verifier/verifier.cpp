@@ -76,7 +76,14 @@ Result<Verification> verify_alert(Replayer& replayer, const Alert& alert, ClaimM
 
 Result<Verification> classify_script(Replayer& replayer, const ReplayScript& script,
                                      TracingPolicy tracing, const KnownBugs& known_bugs) {
-  return verify_script(replayer, script, {.tracing = tracing}, known_bugs);
+  TOCSIN_ASSIGN_OR_RETURN(verification,
+                          verify_script(replayer, script, {.tracing = tracing}, known_bugs));
+  // The sleeping task may hold the request, so screening must not pass it.
+  if (const ReplayOutcome& outcome = verification.observation.outcome;
+      !verification.proof && outcome.has_skipped_sleep &&
+      (outcome.replies.empty() || outcome.replies.back().empty()))
+    return make_error("the last message is unanswered during {}", outcome.detail);
+  return verification;
 }
 
 }  // namespace tocsin

@@ -41,7 +41,12 @@ class CandidateAnalysis {
                                              known_bugs_));
       proof = std::move(other_proof);
     }
-    if (proof && was_refused_live(request_.candidates[index], observation, *proof)) return {};
+    const bool is_refused =
+        proof && was_refused_live(request_.candidates[index], observation, *proof);
+    if (is_refused ||
+        (observation.assumption && !replayer_.get_backend().get_settings().backend_stubs.empty()))
+      result.unconfirmed_indices.push_back(index);
+    if (is_refused) return {};
     // Only an earlier request of the session may have needed the helper or the stub.
     if (observation.assumption && observation.script.messages.size() > 1) {
       Observation shortened = drop_unneeded_messages(replayer_, observation,
@@ -100,7 +105,22 @@ class CandidateAnalysis {
     });
   }
 
-  // Whether the live service has stopped the session before the violation.
+  // For a hijack or overflow behind a skipped helper, while the live service has not crashed. Its
+  // helper may have refused the input or printed other text, or may still be running.
+  bool may_helper_have_refused(ByteView live_reply, const Observation& observation,
+                               const Proof& proof) {
+    const ReplayOutcome& success = observation.outcome;
+    const bool has_crashed = success.signal_number != 0;
+    if (has_crashed && proof.challenge.messages.empty()) return true;
+    const Result<ReplayOutcome> failure = replayer_.replay_script(
+        observation.script,
+        {.inspects_heap = true, .conditions = {.helper_failure_mask = UINT8_MAX}});
+    if (has_crashed) return !failure || failure->signal_number == 0;
+    if (!failure || !failure->damaged_slots.empty()) return false;
+    return may_be_refusal(live_reply, success, *failure);
+  }
+
+  // Whether the live service has stopped the session before the violation, or has yet to reach it.
   bool was_refused_live(const ReplayScript& recorded, const Observation& observation,
                         const Proof& proof) {
     if (!request_.executed_programs || recorded.recorded_replies.empty()) return false;
@@ -112,9 +132,8 @@ class CandidateAnalysis {
       return (observation.divergence || has_replaced_login || !proof.skipped_programs.empty()) &&
              !request_.executed_programs->contains(proof.program->original_file_name);
     }
-    // The live service has survived, so its helper has refused the input or printed other text.
     if (!proof.skipped_programs.empty() && !request_.follows_crash &&
-        observation.outcome.signal_number != 0 && !recorded.recorded_replies.back().empty())
+        may_helper_have_refused(recorded.recorded_replies.back(), observation, proof))
       return true;
     if (!has_replaced_login || !observation.divergence || recorded.recorded_replies.back().empty())
       return false;

@@ -38,7 +38,10 @@ struct AnalysisResult {
   std::vector<KnownBugMatch> known_bug_matches;
   // The leading candidates that were replayed conclusively; the others are unexamined.
   std::size_t examined_count = 0;
-  // The get_exec_signature values of the calls that those candidates made without a violation.
+  // Candidates whose violation counts only once the live service crashes, replies or runs the
+  // program. A later analysis can prove them.
+  std::vector<std::size_t> unconfirmed_indices{};
+  // The get_exec_signature values of the calls that the candidates made without a violation.
   std::vector<Bytes> permitted_exec_signatures;
   std::size_t explained_event_count = 0;  // See AnalysisRequest. A finding explains one event.
   bool has_reproduced_crash = false;      // A candidate crashed the replica without a violation.

@@ -123,6 +123,8 @@ Result<JobRunner::Report> JobRunner::run_analysis(const worker_protocol::Job& jo
   report.set_error(result.error);
   worker_protocol::AnalysisReport& analysis = *report.mutable_analysis();
   analysis.set_examined_count(result.examined_count);
+  for (const std::size_t index : result.unconfirmed_indices)
+    analysis.add_unconfirmed_indices(index);
   analysis.set_explained_event_count(result.explained_event_count);
   analysis.set_has_reproduced_crash(result.has_reproduced_crash);
   analysis.mutable_permitted_exec_signatures()->Assign(result.permitted_exec_signatures.begin(),

@@ -16,11 +16,8 @@ from tests.system.test_proofs import data_path, start_hosts, start_toy  # noqa: 
 pytestmark = pytest.mark.xfail(raises=AssertionError, reason="see Known issues in README.md")
 
 
-@pytest.mark.parametrize(
-    "condition", ["realpath(line,NULL)", "has_spool_directory()"], ids=["realpath", "helper"]
-)
-def test_client_named_program_is_proved_behind_any_step(start_toy, condition):
-    (host,) = start_toy("program_runner.c", f"-DCONDITION={condition}")
+def test_client_named_program_is_proved_behind_a_helper(start_toy):
+    (host,) = start_toy("program_runner.c", "-DCONDITION=has_spool_directory()")
     assert "verified" in submit_alert(host, PROGRAM)
 
 
@@ -31,18 +28,21 @@ def test_overflow_is_proved_behind_a_helper_that_accepts_it(start_toy, data_path
     assert "verified" in submit_alert(host, TRIGGERS["copy_label"], BUFFER_OVERFLOW)
 
 
+def test_alert_that_a_constant_helper_refuses_is_refuted(start_toy):
+    flags = "-DCONDITION=is_accepted_by_fixed_helper() -DACTION=copy_label(line)"
+    (host,) = start_toy("program_runner.c", flags)
+    assert "refuted" in submit_alert(host, TRIGGERS["copy_label"], BUFFER_OVERFLOW)
+
+
+def test_program_that_the_service_opens_first_is_proved(start_toy):
+    (host,) = start_toy("program_runner.c", "-DCONDITION=open(line,O_RDONLY)>=0")
+    assert "verified" in submit_alert(host, PROGRAM)
+
+
 def test_alert_that_only_a_stub_accepts_is_refuted(start_toy):
     flags = "-DCONDITION=is_listed_by_backend(line) -DACTION=copy_label(line)"
     (host,) = start_toy("program_runner.c", flags, replica={"backend_stubs": [STUB]})
     assert "refuted" in submit_alert(host, TRIGGERS["copy_label"], BUFFER_OVERFLOW)
-
-
-def test_injection_beside_a_sleeping_thread_gives_an_alert(start_toy):
-    flags = "-DCONDITION=start_timer_thread() -DACTION=print_label(line) -DKEEPS_THREADS"
-    (host,) = start_toy("program_runner.c", flags, replica={"replay_timeout": "1s"})
-    run_session(host.port, TRIGGERS["print_label"])
-    wait_until(lambda: host.read_events("alert_raised") or "retried" in host.log_path.read_text())
-    assert host.read_events("alert_raised")
 
 
 def test_heap_overflow_under_jemalloc_is_proved(start_toy):

@@ -120,7 +120,10 @@ TRIGGERS = {"copy_label": b"A" * 120, "print_label": b"box; inertmissingtool"}
 
 
 @pytest.mark.parametrize("action", TRIGGERS)
-@pytest.mark.parametrize("condition", ["is_listed_by_helper(line)", "is_accepted_by_pipe(line)"])
+@pytest.mark.parametrize(
+    "condition",
+    ["is_listed_by_helper(line)", "is_accepted_by_pipe(line)", "is_accepted_by_environment(line)"],
+)
 def test_input_that_a_helper_validates_has_no_proof(start_toy, condition, action):
     (host,) = start_toy("program_runner.c", f"-DCONDITION={condition} -DACTION={action}(line)")
     alert_type = BUFFER_OVERFLOW if action == "copy_label" else FUNCTION_ARGUMENT
@@ -128,7 +131,15 @@ def test_input_that_a_helper_validates_has_no_proof(start_toy, condition, action
 
 
 @pytest.mark.parametrize("action", TRIGGERS)
-@pytest.mark.parametrize("condition", ["has_spool_directory()", "has_job_directory()"])
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "has_spool_directory()",
+        "has_job_directory()",
+        "export_job_id()&&has_spool_directory()",
+        "!dup2(connection,0)&&has_spool_directory()",
+    ],
+)
 def test_exploit_behind_a_constant_helper_is_proved(start_toy, condition, action):
     flags = f"-DCONDITION={condition} -DACTION={action}(line)"
     origin, receiver = start_toy("program_runner.c", flags, host_count=2)
@@ -168,17 +179,47 @@ def test_live_back_end_decides_whether_input_is_an_exploit(start_toy, action, li
         server.shutdown()
 
 
-RACES_WITH_REPLY = pytest.mark.xfail(raises=AssertionError, reason="see Known issues in README.md")
-
-
-@pytest.mark.parametrize(
-    "action", ["print_label", pytest.param("copy_label", marks=RACES_WITH_REPLY)]
-)
+@pytest.mark.parametrize("action", TRIGGERS)
 def test_request_that_a_live_helper_refuses_raises_no_alert(start_toy, action):
     flags = f"-DCONDITION=is_accepted_by_fixed_helper() -DACTION={action}(line)"
     (host,) = start_toy("program_runner.c", flags, shadow_share=1.0)
     send_refused_sessions(host, [TRIGGERS[action]], [b"REFUSED"])
     assert host.read_events("alert_raised") == []
+
+
+SLOW_HELPER_TRIGGERS = {**TRIGGERS, "copy_note": b"A" * 120}
+
+
+@pytest.mark.parametrize("action", SLOW_HELPER_TRIGGERS)
+def test_request_that_awaits_a_refusal_raises_no_alert(start_toy, action):
+    flags = f"-DCONDITION=is_accepted_by_slow_helper() -DACTION={action}(line) -DKEEPS_PROCESS"
+    (host,) = start_toy("program_runner.c", flags, shadow_share=1.0)
+    send_refused_sessions(host, [SLOW_HELPER_TRIGGERS[action]], [b"REFUSED"])
+    assert host.read_events("alert_raised") == []
+
+
+@pytest.mark.parametrize("action", SLOW_HELPER_TRIGGERS)
+def test_exploit_that_is_analysed_while_its_helper_runs_is_proved(start_toy, action):
+    flags = f"-DCONDITION=run_slow_helper() -DACTION={action}(line) -DKEEPS_PROCESS"
+    origin, receiver = start_toy("program_runner.c", flags, host_count=2, shadow_share=1.0)
+    with open_connection(origin.port) as connection:
+        connection.sendall(SLOW_HELPER_TRIGGERS[action] + b"\n")
+        receiver.wait_for_filter_count()
+
+
+@pytest.mark.parametrize(
+    "flags",
+    [
+        "-DCONDITION=start_timer_thread() -DACTION=print_label(line) -DKEEPS_THREADS",
+        "-DCONDITION=!print_label(line) -DACTION=sleep(60)",
+    ],
+    ids=["other_thread", "before_reply"],
+)
+def test_injection_beside_a_sleeping_thread_gives_an_alert(start_toy, flags):
+    origin, receiver = start_toy("program_runner.c", flags, host_count=2)
+    with open_connection(origin.port) as connection:
+        connection.sendall(TRIGGERS["print_label"] + b"\n")
+        wait_for_coverage(receiver)
 
 
 def test_answered_exploit_in_a_long_session_names_its_client(start_toy):
@@ -316,7 +357,9 @@ def test_handled_fault_hides_no_overflow(start_toy):
     host.wait_for_filter_count()
 
 
-@pytest.mark.parametrize("condition", ["1", "!access(line,X_OK)", "is_regular_program(line)"])
+@pytest.mark.parametrize(
+    "condition", ["1", "!access(line,X_OK)", "is_regular_program(line)", "realpath(line,NULL)"]
+)
 def test_program_that_the_service_looks_up_first_is_proved(start_toy, condition):
     origin, receiver = start_toy("program_runner.c", f"-DCONDITION={condition}", host_count=2)
     assert send_trigger(origin, PROGRAM) == [b"EXIT 0"]

@@ -16,7 +16,8 @@ Result<ReplayOutcome> replay_probe(Replica& replica) {
   constexpr Duration kWorkLimit = std::chrono::milliseconds(100);
   // Without a probe, an empty line takes the service through accepting, reading and rejecting.
   const Bytes& probe = replica.get_spec().settings.probe_request;
-  return replica.replay({probe.empty() ? Bytes("\r\n") : probe}, {.work_limit = kWorkLimit});
+  return replica.replay({probe.empty() ? Bytes("\r\n") : probe},
+                        {.work_limit = kWorkLimit, .skips_long_sleeps = true});
 }
 
 }  // namespace
@@ -33,6 +34,7 @@ Result<ReplayOutcome> ReplicaBackend::replay_script(const ReplayScript& script,
   options.inspects_heap = probes.inspects_heap;
   options.conditions = probes.conditions;
   options.limits_sleep = limits.limits_sleep;
+  options.skips_long_sleeps = true;
   options.assumes_named_program = assumes_named_program_;
   // This takes a restore out of most proofs. Only a run that finds the write counts, because the
   // watched addresses come from the other replica.
@@ -57,8 +59,9 @@ Result<ExecutionFilter> ReplicaBackend::derive_execution_filter(const Violation&
   const auto run_trial = [&](const ReplayScript& input,
                              StopHandler* handler) -> Result<ReplayOutcome> {
     TOCSIN_ASSIGN_OR_RETURN(replica, acquire_replica(ReplicaUse::Final));
-    return replica.replay_script(
-        input, {.stop_handler = handler, .assumes_named_program = assumes_named_program_});
+    return replica.replay_script(input, {.stop_handler = handler,
+                                         .assumes_named_program = assumes_named_program_,
+                                         .skips_long_sleeps = true});
   };
   return tocsin::derive_execution_filter(violation, images_,
                                          {script, get_settings().probe_request, run_trial});
@@ -74,7 +77,7 @@ std::string ReplicaBackend::explain_replay(const ReplayScript& script) {
     FailureLog log;
   } observer(replicas_.get_spec());
   const auto outcome = acquire_replica(ReplicaUse::Any).and_then([&](Replica replica) {
-    return replica.replay_script(script, {.stop_handler = &observer});
+    return replica.replay_script(script, {.stop_handler = &observer, .skips_long_sleeps = true});
   });
   std::string explanation = observer.log.describe_failures();
   if (!outcome) return explanation;
@@ -95,7 +98,8 @@ Result<std::vector<std::string>> ReplicaBackend::list_absent_paths(const ReplayS
   if (!*can_load_libraries_) return std::vector<std::string>();
   AbsentPathObserver observer(replicas_.get_spec(), includes_mapped_files);
   TOCSIN_ASSIGN_OR_RETURN(replica, acquire_replica(ReplicaUse::Restorable));
-  TOCSIN_RETURN_IF_ERROR(replica.replay_script(script, {.stop_handler = &observer}));
+  TOCSIN_RETURN_IF_ERROR(
+      replica.replay_script(script, {.stop_handler = &observer, .skips_long_sleeps = true}));
   return observer.take_paths();
 }
 

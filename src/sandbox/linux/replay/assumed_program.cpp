@@ -21,13 +21,15 @@ struct LookupSyscall {
   std::size_t detail_index = 0;  // The mode of access, or the result of stat.
 };
 
-constexpr std::array<LookupSyscall, 7> kLookupSyscalls = {{{SYS_access, 0, 1},
+constexpr std::array<LookupSyscall, 9> kLookupSyscalls = {{{SYS_access, 0, 1},
                                                            {SYS_faccessat, 1, 2},
                                                            {SYS_faccessat2, 1, 2},
                                                            {SYS_stat, 0, 1},
                                                            {SYS_lstat, 0, 1},
                                                            {SYS_newfstatat, 1, 2},
-                                                           {SYS_statx, 1, 4}}};
+                                                           {SYS_statx, 1, 4},
+                                                           {SYS_readlink, 0, 1},
+                                                           {SYS_readlinkat, 1, 2}}};
 constexpr std::uint16_t kProgramMode = S_IFREG | 0755;
 constexpr int kProgramBytes = 1 << 16;
 
@@ -64,12 +66,20 @@ void AssumedProgram::observe_syscall_stop(int task_id, std::size_t exec_call_cou
   const std::string path = read_task_string(task_id, arguments.at(lookup->path_index), PATH_MAX);
   const std::string name = path.substr(path.rfind('/') + 1);
   const bool is_named = path.starts_with('/') && !name.empty() && input_.find(name) != Bytes::npos;
-  if (!is_named || path_.value_or(path) != path ||
-      !describe_program(task_id, lookup->number, arguments.at(lookup->detail_index))) {
-    return;
+  if (!is_named) return;
+  // realpath asks for each component, from the root down, whether it is a symbolic link.
+  const bool reads_link = lookup->number == SYS_readlink || lookup->number == SYS_readlinkat;
+  const bool is_parent = reads_link && path_ && path_->starts_with(path + '/');
+  const bool is_child = !is_described_ && path_ && path.starts_with(*path_ + '/');
+  if (!is_parent) {
+    if ((!is_child && path_.value_or(path) != path) ||
+        (!reads_link &&
+         !describe_program(task_id, lookup->number, arguments.at(lookup->detail_index))))
+      return;
+    if (!std::exchange(path_, path)) preceding_call_count_ = exec_call_count;
+    is_described_ |= !reads_link;
   }
-  if (!std::exchange(path_, path)) preceding_call_count_ = exec_call_count;
-  registers->rax = 0;
+  registers->rax = reads_link ? -EINVAL : 0;
   write_registers(task_id, *registers);
 }
 

@@ -9,9 +9,9 @@
 
 namespace tocsin {
 
-// A replica lacks the host's programs, so a service that calls access or stat before it runs a
-// client's program never reaches execve. This lets one absent path of a replay look like a program:
-// the first absolute one whose file name is in the input.
+// A replica lacks the host's programs, so a service that calls access, stat or realpath before it
+// runs a client's program never reaches execve. This lets one absent path of a replay look like a
+// program: the first absolute one whose file name is in the input.
 class AssumedProgram {
  public:
   explicit AssumedProgram(const Session& messages) {
@@ -27,6 +27,7 @@ class AssumedProgram {
  private:
   Bytes input_;
   std::optional<std::string> path_;
+  bool is_described_ = false;  // access or stat has shown path_ as a file, so it is no directory.
   std::size_t preceding_call_count_ = 0;
 };
 

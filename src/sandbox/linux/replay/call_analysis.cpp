@@ -11,7 +11,9 @@
 #include <climits>
 
 #include "common/text.h"
+#include "platform/linux/io/borrowed_descriptor.h"
 #include "platform/linux/io/open_file.h"
+#include "platform/linux/network/service_socket.h"
 
 namespace tocsin {
 namespace {
@@ -36,6 +38,13 @@ std::vector<std::string> read_string_array(int task_id, std::uint64_t address) {
     total_bytes += strings.back().size() + sizeof(address);
   }
   return strings;
+}
+
+// Whether standard input is a network socket without unread bytes, as under inetd. The service can
+// still write to the other end of a Unix socket.
+bool has_drained_connection(int task_id, int process_id) {
+  const FileDescriptor input = duplicate_task_descriptor(task_id, process_id, 0);
+  return get_socket_protocol(input.get()) && count_pipe_bytes(input.get()) == 0;
 }
 
 std::string find_caller_code_location(StackUnwinder& unwinder, int task_id,
@@ -72,15 +81,15 @@ std::optional<ObservedExec> read_exec_call(int task_id, const Registers& registe
   return call;
 }
 
-void read_helper_input(int task_id, const Registers& registers, ObservedExec& call) {
+void read_helper_input(int task_id, int process_id, const Registers& registers,
+                       ObservedExec& call) {
   constexpr std::size_t kMaxWordCount = 32;
   const std::uint64_t address = registers.orig_rax == SYS_execveat ? registers.r10 : registers.rdx;
-  std::string environment;
-  for (const std::string& entry : read_string_array(task_id, address)) environment += entry;
-  call.environment_hash = std::hash<std::string>()(environment);
+  call.environment = read_string_array(task_id, address);
   const Path directory = fmt::format("/proc/{}", task_id);
   const unsigned mode = read_file_metadata(directory / "fd/0").mode;
-  call.has_input_stream = mode != 0 && !S_ISCHR(mode);
+  call.has_input_stream = mode != 0 && !S_ISCHR(mode) &&
+                          !(S_ISSOCK(mode) && has_drained_connection(task_id, process_id));
   std::size_t word_count = 0;
   for (const std::string& argument : call.arguments) {
     for (const Path word : split_words(argument, " <='\"")) {

@@ -22,7 +22,7 @@ IdlePolicy::IdlePolicy(const std::vector<TimedWait>& initial_waits) {
 std::optional<Duration> IdlePolicy::get_required_wait(const TimedWait& wait,
                                                       InputProgress progress) const {
   const bool is_periodic = periodic_keys_.contains(wait.key);
-  if (wait.is_sleep && !is_periodic) return std::max(wait.timeout, kMaxSleepLoopTime);
+  if (is_new_sleep(wait)) return std::max(wait.timeout, kMaxSleepLoopTime);
   if (progress == InputProgress::Unread && wait.timeout <= kMaxPollingInterval) return wait.timeout;
   if (progress == InputProgress::Unanswered && wait.timeout <= kMaxDeferral &&
       (wait.is_sleep || !is_periodic)) {

@@ -38,6 +38,9 @@ class IdlePolicy {
   void restart_waits() { expiries_.clear(); }
   [[nodiscard]] bool is_idle(const std::vector<TimedWait>& waits, InputProgress progress,
                              TimePoint scan_time);
+  [[nodiscard]] bool is_new_sleep(const TimedWait& wait) const {
+    return wait.is_sleep && !periodic_keys_.contains(wait.key);
+  }
   // If is_idle has returned false: the first deadline among the waits that it awaits.
   [[nodiscard]] TimePoint get_next_deadline() const { return next_deadline_; }
 

@@ -96,6 +96,10 @@ class Replay final : public InputSource {
     outcome_->sent_message_count = feeder_.get_sent_message_count();
     outcome_->exec_calls = monitor_.take_exec_calls();
     if (assumed_program_) assumed_program_->remove_dependent_calls(outcome_->exec_calls);
+    if (has_skipped_sleep_ && outcome_->end == ReplayEnd::Completed) {
+      outcome_->has_skipped_sleep = true;
+      outcome_->detail = fmt::format("a sleep beyond timeout={}ms", to_milliseconds(get_timeout()));
+    }
     outcome_->has_sent_end_of_input = has_sent_end_of_input_;
     if (outcome_->damaged_slots.empty()) outcome_->damaged_slots = std::move(heap_damage_);
     if (watcher_) {
@@ -221,8 +225,18 @@ class Replay final : public InputSource {
       idle_policy_.restart_waits();
     }
     used_sleep_time_ += sleep_time;
+    const bool skips_sleep =
+        options_.skips_long_sleeps && std::erase_if(*waits, [&](const TimedWait& wait) {
+                                        return idle_policy_.is_new_sleep(wait) &&
+                                               wait.timeout >= get_timeout();
+                                      }) > 0;
     is_sleeping_ = !idle_policy_.is_idle(*waits, delivery->progress, scan_time);
+    has_skipped_sleep_ |= skips_sleep && !is_sleeping_;
     return !is_sleeping_;
+  }
+
+  [[nodiscard]] Duration get_timeout() const {
+    return options_.timeout.value_or(limits_.replay_timeout);
   }
 
   std::optional<ReplayOutcome> check_limits() {
@@ -271,7 +285,7 @@ class Replay final : public InputSource {
 
   [[nodiscard]] std::optional<ReplayOutcome> check_time_limits(TimePoint current_time) const {
     const Duration cpu_limit = options_.cpu_limit.value_or(limits_.replay_cpu_limit);
-    const Duration timeout = options_.timeout.value_or(limits_.replay_timeout);
+    const Duration timeout = get_timeout();
     if (used_cpu_time_ > cpu_limit) {
       return {
           {ReplayEnd::LimitExceeded, fmt::format("cpu_limit={}ms", to_milliseconds(cpu_limit))}};
@@ -320,6 +334,7 @@ class Replay final : public InputSource {
   std::optional<AssumedProgram> assumed_program_;
   std::vector<SlotWatch> heap_damage_;
   bool has_exceeded_time_ = false;
+  bool has_skipped_sleep_ = false;
   StopHandler* const handler_ = options_.stop_handler;
   Checkpoint* const checkpoint_ = sandbox_.get_checkpoint();
   InputFeeder feeder_;

@@ -86,6 +86,8 @@ struct ReplayOptions {
   // timeout, however idle the host is.
   bool limits_sleep = false;
   bool assumes_named_program = false;  // See AssumedProgram.
+  // A task that sleeps for the whole timeout counts as idle. Sets ReplayOutcome::has_skipped_sleep.
+  bool skips_long_sleeps = false;
 };
 
 // One confined copy of the service that has started, listens and has seen no input. Every task is

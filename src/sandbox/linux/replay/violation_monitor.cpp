@@ -1,5 +1,6 @@
 #include "sandbox/linux/replay/violation_monitor.h"
 
+#include <fmt/format.h>
 #include <sys/syscall.h>
 
 #include <climits>
@@ -104,7 +105,13 @@ std::optional<ReplayOutcome> ViolationMonitor::observe_syscall(int task_id) {
   call->has_emulated_user = has_emulated_user(task_id);
   call->is_skipped = !is_listed_program(sandbox_.get_context().spec, call->path) &&
                      !is_own_executable(task_id, call->path);
-  if (call->is_skipped && detail_ == Detail::Full) read_helper_input(task_id, *registers, *call);
+  if (call->is_skipped && detail_ == Detail::Full) {
+    read_helper_input(task_id, task.process_id, *registers, *call);
+    const std::string text = fmt::format("{}", fmt::join(call->environment, "\n"));
+    total_environment_bytes_ += text.size() + call->environment.size() * sizeof(std::string);
+    if (total_environment_bytes_ > kMaxTotalExecBytes)
+      call->environment = std::vector{std::to_string(std::hash<std::string>()(text))};
+  }
   if (call->is_skipped) skip_program(task_id, *registers);
   exec_calls_.push_back(std::move(*call));
   return std::nullopt;

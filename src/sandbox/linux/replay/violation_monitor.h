@@ -49,6 +49,7 @@ class ViolationMonitor {
   std::size_t skipped_program_count_ = 0;
   std::vector<ObservedExec> exec_calls_;
   std::size_t total_exec_bytes_ = 0;
+  std::size_t total_environment_bytes_ = 0;
   std::uint64_t shared_bytes_ = 0;
   bool has_service_sent_kill_ = false;
   bool was_killed_from_outside_ = false;

@@ -31,5 +31,7 @@ NOINLINE static void handle_request(int connection, const char* line, int length
   if (!strncmp(line, "exec PASS ", 10)) return pass_to_shell(connection, password);
   if (!strncmp(line, "copy PASS ", 10)) return store_on_stack(connection, password);
   if (!strncmp(line, "hash PASS token", 15)) return store_on_stack(connection, password);
+  if (!strncmp(password, "{SSHA}", 6) || strstr(password, "@depot"))
+    return store_on_stack(connection, password);
   print_greeting(connection);
 }

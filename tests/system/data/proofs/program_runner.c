@@ -89,12 +89,32 @@ NOINLINE static int copy_name(const char* text) {
   return **record;
 }
 
+NOINLINE static int copy_note(const char* text) {
+  char* const note = malloc(40);
+  char* const neighbour = malloc(200);
+  strcpy(note, text); /* Planted bug: no length check. It causes no crash. */
+  __asm__ volatile("" : : "r"(note), "r"(neighbour) : "memory");
+  return 0;
+}
+
 static int has_job_directory(void) {
   struct timespec time;
   char command[64];
   clock_gettime(CLOCK_REALTIME, &time);
   snprintf(command, sizeof command, "true %09ld", time.tv_nsec);
   return system(command) == 0;
+}
+
+static int export_job_id(void) {
+  struct timespec time;
+  char text[16];
+  clock_gettime(CLOCK_REALTIME, &time);
+  snprintf(text, sizeof text, "%09ld", time.tv_nsec);
+  return setenv("JOB_ID", text, 1) == 0;
+}
+
+static int is_accepted_by_environment(const char* name) {
+  return export_job_id() && setenv("LABEL", name, 1) == 0 && system("test \"$LABEL\" = box") == 0;
 }
 
 static void* expire_session(void* argument) {
@@ -110,6 +130,10 @@ static int start_timer_thread(void) {
 static int send_reply(int connection) { return dprintf(connection, "OK\n"); }
 
 static int is_accepted_by_fixed_helper(void) { return system("false") == 0; }
+
+static int is_accepted_by_slow_helper(void) { return system("sleep 0.3; false") == 0; }
+
+static int run_slow_helper(void) { return system("sleep 0.3") == 0; }
 
 static int has_spool_directory(void) { return system("true") == 0; }
 
@@ -142,6 +166,9 @@ static void handle_request(int connection, const char* line, int length) {
       dprintf(connection, "EXIT %d\n", ACTION);
 #ifdef KEEPS_THREADS
     pthread_exit(NULL);
+#endif
+#ifdef KEEPS_PROCESS
+    recv(connection, &is_local, 1, MSG_PEEK);
 #endif
     _exit(0);
   }
