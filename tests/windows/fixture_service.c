@@ -112,6 +112,14 @@ int main(int argument_count, char** arguments) {
   is_tcp = strcmp(arguments[2], "tcp") == 0;
   const SOCKET listener = socket(AF_INET, is_tcp ? SOCK_STREAM : SOCK_DGRAM, 0);
   const struct sockaddr_in address = {.sin_family = AF_INET, .sin_port = htons(atoi(arguments[1]))};
+  // With this variable it first opens a socket of that address, on which it answers nobody.
+  if (getenv("FIRST_ADDRESS")) {
+    const SOCKET first = socket(AF_INET, SOCK_STREAM, 0);
+    struct sockaddr_in first_address = address;
+    first_address.sin_addr.s_addr = inet_addr(getenv("FIRST_ADDRESS"));
+    if (bind(first, (const struct sockaddr*)&first_address, sizeof address) != 0) return 1;
+    listen(first, SOMAXCONN);
+  }
   if (bind(listener, (const struct sockaddr*)&address, sizeof address) != 0) return 1;
   // With this variable it also echoes datagrams on the same port number.
   if (getenv("ECHO_DATAGRAMS")) {

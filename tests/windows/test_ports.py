@@ -1,6 +1,8 @@
 """Guarding a port moves only the service's socket of that protocol."""
 
-from harness.cluster import wait_until
+import socket
+
+from harness.cluster import TIMEOUT_SECONDS, wait_until
 from tests.windows.test_main_job import SERVICE
 from tests.windows.wine import exchange
 
@@ -18,3 +20,17 @@ def test_udp_socket_keeps_the_number_of_a_guarded_tcp_port(cluster):
     assert exchange(host, b"P\n") == b"0\n"
     assert exchange(host, b"parcel", "udp") == b"parcel"
     wait_until(lambda: host.get_service_status()["can_verify"])
+
+
+def test_client_reaches_the_second_socket_of_a_port(cluster):
+    host = cluster.hosts[0]
+    host.add_service(
+        name="fixture",
+        listen=f"127.0.0.3:{host.port}",
+        command=[SERVICE, "{port}", "tcp"],
+        environment=["FIRST_ADDRESS=127.0.0.1"],
+    )
+    cluster.start()
+    with socket.create_connection(("127.0.0.3", host.port), TIMEOUT_SECONDS) as connection:
+        connection.sendall(b"P\n")
+        assert connection.recv(64) == b"0\n"

@@ -105,8 +105,10 @@ bool ServiceRun::is_idle() {
 RunningService ServiceRun::describe_service() {
   const auto lock = debugger_.lock_state();
   is_ready_ = true;
-  return {compute_build_id(spec_), spec_, hooks_.get_endpoint().value(),
-          debugger_.get_process().get_process_id()};
+  return {compute_build_id(spec_),       spec_,
+          hooks_.get_endpoint().value(), debugger_.get_process().get_process_id(),
+          /*build_flag=*/nullptr,        /*accepts_filter_updates=*/true,
+          hooks_.list_routes()};
 }
 
 void ServiceRun::update_replica_settings(const SupervisorSettings& settings) {

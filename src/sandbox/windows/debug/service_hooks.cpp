@@ -1,5 +1,7 @@
 #include "sandbox/windows/debug/service_hooks.h"
 
+#include <algorithm>
+
 #include "call_policy/cmd_lexer.h"
 #include "platform/inet_socket.h"
 #include "sandbox/windows/debug/stack_unwinder.h"
@@ -63,19 +65,44 @@ void ServiceHooks::handle_bind(StoppedThread& thread) {
   const bool has_other_protocol =
       thread.registers.R9 == DWORD64(mapping_.protocol == Protocol::Tcp ? SOCK_DGRAM : SOCK_STREAM);
   if (has_other_protocol && mapping_.is_live) return;
-  if (!address.address().is_loopback())
-    address.address(asio::ip::make_address(family == AF_INET ? "127.0.0.1" : "::1"));
+  const asio::ip::address requested_address = address.address();
+  address.address(assign_address(requested_address));
   address.port(mapping_.private_port);
   thread.registers.Rdx =
       process_.add_constant({reinterpret_cast<const char*>(address.data()), address.size()});
   if (has_other_protocol) return;
-  endpoints_by_socket_[thread.registers.Rcx] = to_endpoint(address);
+  routes_by_socket_[thread.registers.Rcx] = {requested_address.to_string(), to_endpoint(address)};
   if (mapping_.protocol == Protocol::Udp) handle_listen(thread);
 }
 
 void ServiceHooks::handle_listen(const StoppedThread& thread) {
-  const auto entry = endpoints_by_socket_.extract(thread.registers.Rcx);
-  if (entry && !endpoint_) endpoint_ = entry.mapped();
+  const auto entry = routes_by_socket_.extract(thread.registers.Rcx);
+  if (!entry) return;
+  const BackendRoute& route = entry.mapped();
+  if (!endpoint_) endpoint_ = route.backend;
+  if (route.backend.address != "::1" && routes_.size() < kMaxBackendRouteCount &&
+      std::ranges::count(routes_, route) == 0) {
+    routes_.push_back(route);
+  }
+}
+
+std::vector<BackendRoute> ServiceHooks::list_routes() const {
+  const auto is_default = [this](const BackendRoute& route) {
+    return route.backend == routes_.front().backend;
+  };
+  return std::ranges::all_of(routes_, is_default) ? std::vector<BackendRoute>() : routes_;
+}
+
+// An IPv4 address whose loopback address is taken by another one gets its own, in 127.1.0.0/16.
+asio::ip::address ServiceHooks::assign_address(const asio::ip::address& requested_address) {
+  if (requested_address.is_v6()) return asio::ip::address_v6::loopback();
+  const asio::ip::address address =
+      requested_address.is_loopback() ? requested_address : asio::ip::address_v4::loopback();
+  const auto index = static_cast<std::uint16_t>(assigned_addresses_.size());
+  const auto [entry, is_new] = assigned_addresses_.try_emplace(requested_address, address);
+  if (is_new && index > 0 && !open_listener(mapping_.protocol, {address, mapping_.private_port}))
+    entry->second = asio::ip::address_v4(0x7f010000U | index);
+  return entry->second;
 }
 
 void ServiceHooks::handle_process_creation(StoppedThread& thread) {

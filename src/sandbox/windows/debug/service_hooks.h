@@ -1,5 +1,6 @@
 #pragma once
 
+#include <asio/ip/address.hpp>
 #include <set>
 
 #include "common/endpoint.h"
@@ -34,8 +35,11 @@ class ServiceHooks {
   [[nodiscard]] Result<> add_hooks(const LoadedModule& module);
   // Set once the service has begun the call that opens its port.
   [[nodiscard]] const std::optional<Endpoint>& get_endpoint() const { return endpoint_; }
+  // Those of the listening IPv4 sockets. Empty unless they have several private addresses.
+  [[nodiscard]] std::vector<BackendRoute> list_routes() const;
 
  private:
+  [[nodiscard]] asio::ip::address assign_address(const asio::ip::address& requested_address);
   void handle_bind(StoppedThread& thread);
   void query_socket_type(StoppedThread& thread);
   void handle_listen(const StoppedThread& thread);
@@ -45,7 +49,9 @@ class ServiceHooks {
   Breakpoints& breakpoints_;
   PortMapping mapping_;
   ExecHandler on_exec_;
-  std::map<std::uint64_t, Endpoint> endpoints_by_socket_;
+  std::map<asio::ip::address, asio::ip::address> assigned_addresses_;
+  std::map<std::uint64_t, BackendRoute> routes_by_socket_;  // Until they listen.
+  std::vector<BackendRoute> routes_;
   std::optional<Endpoint> endpoint_;
   std::uint64_t getsockopt_address_ = 0;
   std::set<DWORD> querying_thread_ids_;
