@@ -194,6 +194,13 @@ def test_worker_gets_the_kill_signal_of_its_unit(host, signal_name):
     assert read_state_file(host) == "parcel"
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="it cannot be told from an idle background job")
+def test_writer_that_ignores_sigterm_saves_after_a_long_sleep(host):
+    source = DRAINING_SOURCE.replace("lambda: None", "lambda: any(records) and time.sleep(20)")
+    kill_and_wait_for_restart(host, adopt_store(host, source), "SEGV")
+    assert read_state_file(host) == "parcel"
+
+
 def test_stop_command_reaches_the_service_during_an_undo(host):
     adopt_store(host, SHUTDOWN_SOURCE, "ExecStop=/bin/bash /opt/request.sh shutdown")
     text = "[Unit]\nRequires=store.service\n[Service]\nExecStart=/bin/sleep 600\n"
