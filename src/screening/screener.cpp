@@ -29,6 +29,9 @@ constexpr Duration kMaxRoundHistoryDuration = std::chrono::milliseconds(1);
 constexpr Duration kMaxScanDelay = std::chrono::milliseconds(1);
 // After this time the service is taken to be waiting for more input, as one that peeks does.
 constexpr Duration kUnreadTimeout = std::chrono::milliseconds(250);
+// While steps await a sleep, an empty batch shows the guard that the replica has not stalled. Here
+// they all wait at once, whereas isolated replicas would await each in turn.
+constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(250);
 constexpr double kMaxFailedRoundShare = 0.1;
 constexpr Duration kSlowStepDuration = std::chrono::microseconds(500);
 constexpr double kSampleWeight = 1.0 / 128;
@@ -57,7 +60,9 @@ Result<bool> Screener::serve_round() {
   if (!context_.replica->has_ended()) start_steps();
   if (!round_sessions_.empty()) wait_until_idle();
   complete_steps();
-  if (!context_.results.results().empty() && !send_results()) return false;
+  const bool needs_heartbeat = is_stalled_ && context_.replica->has_request_sleeps() &&
+                               get_current_time() - last_batch_time_ > kHeartbeatInterval;
+  if ((!context_.results.results().empty() || needs_heartbeat) && !send_results()) return false;
   finish_round();
   if (!needs_replacement_) return true;
   context_.results.set_has_lost_sessions(true);
@@ -121,6 +126,7 @@ bool Screener::receive_requests() {
 bool Screener::send_results() {
   const Result<> status = send_message(channel_, context_.results.SerializeAsString());
   context_.results.Clear();
+  last_batch_time_ = get_current_time();
   return status.has_value();
 }
 

@@ -55,6 +55,7 @@ class Screener {
   std::vector<std::uint64_t> busy_session_ids_;   // Those with requests, oldest first.
   std::vector<ScreenedSession*> round_sessions_;  // Those with a step.
   TimePoint last_progress_time_;
+  TimePoint last_batch_time_;
   Duration scan_duration_{};           // Of the last scan that found the replica idle.
   std::size_t unread_step_count_ = 0;  // After the last round.
   double hit_share_ = 0;               // Of recent steps.

@@ -129,6 +129,16 @@ def test_blocks_a_variant_that_wakes_a_dormant_thread(protected_host, keyword):
         assert idle.send_request(keyword + b" " + VARIANT) == b""
 
 
+def test_subscribers_of_an_event_stream_are_screened_together(protected_host):
+    with contextlib.ExitStack() as stack:
+        subscribers = [stack.enter_context(Connection(protected_host)) for _ in range(30)]
+        for subscriber in subscribers:
+            subscriber.socket.sendall(b"WATCH\n")
+        assert [subscriber.replies.readline() for subscriber in subscribers] == 30 * [b"OK\n"]
+    # Isolated replicas need a second for each, and a backlog starts all three.
+    assert get_guard_status(protected_host)["screener_count"] < 4
+
+
 def test_stops_an_unterminated_variant_that_follows_a_complete_request(protected_host):
     with Connection(protected_host) as connection, contextlib.suppress(OSError):
         connection.socket.sendall(b"COPY short\nCOPY " + VARIANT)

@@ -14,6 +14,7 @@
 //   USE          copies the stored text
 //   SKIP count   ignores that many bytes after the line
 //   RELAY text   replies, and a background thread copies
+//   WATCH        replies every 30 ms until the client leaves
 //   QUIT         closes the connection without a reply
 //   STATUS       returns the status text
 // An unterminated line runs when the stream ends.
@@ -113,6 +114,8 @@ static void run_request(FILE* input, char* line) {
   } else if (has_keyword(line, "NAP")) {
     usleep(NAP_MICROSECONDS);
     copy_label(text);
+  } else if (has_keyword(line, "WATCH")) {
+    while (send(fileno(input), reply, length + 1, MSG_NOSIGNAL) > 0) usleep(NAP_MICROSECONDS);
   } else if (has_keyword(line, "SLEEP")) {
     sleep(SLEEP_SECONDS);
     copy_label(text);

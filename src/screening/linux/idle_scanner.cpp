@@ -99,6 +99,17 @@ bool IdleScanner::scan_task(int task_id) {
   return call.has_value();
 }
 
+// A task that has woken since its scan reuses the timeout's memory, so a long one is read twice.
+std::optional<TimedWait> IdleScanner::describe_sleep(int task_id, const BlockedSyscall& call) {
+  std::optional<TimedWait> wait = describe_timed_wait(task_id, call);
+  if (!wait || wait->timeout < IdlePolicy::kMaxPollingInterval) return wait;
+  const auto current = read_blocked_syscall(get_file(task_id, "syscall"));
+  if (current && current->stack_pointer == call.stack_pointer)
+    return describe_timed_wait(task_id, *current);
+  wait->timeout = IdlePolicy::kMaxDeferral;
+  return wait;
+}
+
 void IdleScanner::classify_sleeps() {
   request_sleeps_.clear();
   const TimePoint current_time = get_current_time();
@@ -110,7 +121,7 @@ void IdleScanner::classify_sleeps() {
     if (!is_sleep(call) || periodic_keys_.contains(key) || long_sleep_end_times_.contains(key) ||
         background_sleep_offsets_[get_page_offset(key)])
       continue;
-    const std::optional<TimedWait> wait = describe_timed_wait(task_id, call);
+    const std::optional<TimedWait> wait = describe_sleep(task_id, call);
     if (!wait) continue;
     const Duration limit =
         std::clamp(wait->timeout + IdlePolicy::kMaxDeferral, IdlePolicy::kMaxSleepLoopTime,

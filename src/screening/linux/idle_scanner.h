@@ -81,6 +81,7 @@ class IdleScanner {
   [[nodiscard]] Duration read_cpu_time() const {
     return sum_cpu_times({process_ids_.begin(), process_ids_.end()});
   }
+  [[nodiscard]] std::optional<TimedWait> describe_sleep(int task_id, const BlockedSyscall& call);
   void classify_sleeps();
 
   Sandbox& sandbox_;

@@ -48,6 +48,8 @@ class LongLivedReplica : public ReplicaRound {
   void set_isolation(bool is_isolated) { scanner_.set_isolation(is_isolated); }
   // As in screening_wire::Request. Call it before the input of a round runs.
   void simulate_helper_output();
+  // As of the last successful check_idle.
+  [[nodiscard]] bool has_request_sleeps() const { return !scanner_.get_request_sleeps().empty(); }
 
   // Whether another connection could bring the service to its limit on tasks or descriptors.
   [[nodiscard]] bool is_full() const;

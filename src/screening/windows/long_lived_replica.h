@@ -27,6 +27,7 @@ class LongLivedReplica : public ReplicaRound {
   }
   void set_isolation(bool /*is_isolated*/) {}  // No sleep is skipped.
 
+  [[nodiscard]] bool has_request_sleeps() const { return false; }  // check_idle awaits them.
   [[nodiscard]] bool is_full() const { return connection_token_.use_count() > kMaxConnectionCount; }
   [[nodiscard]] const ReplicaSpec& get_spec() const { return replica_->get_spec(); }
 
