@@ -16,8 +16,11 @@ inline constexpr GuessSet kNumberGuesses = ~kLoginGuess;
 // How one run treats the guesses of a connection.
 struct Guesses {
   GuessSet literal = 0;  // The client's bytes stay.
-  GuessSet shifted = 0;  // The number becomes one between the replica's and the client's.
+  GuessSet shifted = 0;  // The number becomes one near the replica's.
   GuessSet applied = 0;  // Output: those that have changed the input.
+  // Output: those whose two decimal numbers have a common divisor, which the service may require.
+  GuessSet aligned = 0;
+  bool keeps_alignment = false;  // The shift is by that divisor.
 };
 
 }  // namespace tocsin::binding

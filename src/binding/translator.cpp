@@ -1,6 +1,7 @@
 #include "binding/translator.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "binding/substitution.h"
 #include "binding/value_transform.h"
@@ -14,6 +15,7 @@ constexpr std::size_t kMaxEarlierBytes = 2048;
 constexpr std::size_t kMaxDividedValueBytes = 64;
 // A longer number is an ID or a time, and exceeds any length that a session can have.
 constexpr std::size_t kMaxQuantityDigitCount = 7;
+constexpr std::size_t kMaxIssuedNumberCount = 256;
 
 // The offset in binary data, and the preceding bytes in text.
 std::size_t hash_position(ByteView request, std::size_t offset) {
@@ -38,25 +40,59 @@ GuessSet get_guess(ByteView request, const ValueMatch& match) {
              : 0;
 }
 
-// As a quantity the result should act like the replica's value, and as a handle be invalid. A large
-// quantity is the likelier cause of a failure, so it changes least. Handles just above a small one
-// are often valid too.
-Bytes shift_value(ByteView live_value, Bytes value) {
-  const auto shift_number = [](std::uint64_t number, std::uint64_t live_number) {
-    return number > live_number ? number - 1 : number + (live_number - number + 1) / 2;
-  };
+// Two decimal values, or else their first differing bytes.
+struct NumberPair {
+  std::uint64_t live = 0;
+  std::uint64_t replica = 0;
+  std::optional<std::size_t> byte_offset;
+
+  [[nodiscard]] std::uint64_t get_alignment() const {
+    return byte_offset || live == 0 || replica == 0 ? 1 : std::gcd(live, replica);
+  }
+};
+
+std::optional<NumberPair> parse_numbers(ByteView live_value, ByteView value) {
   if (const auto number = parse_decimal(value), live_number = parse_decimal(live_value);
       number && live_number)
-    return std::to_string(shift_number(*number, *live_number));
+    return {{*live_number, *number}};
   const auto [byte, live_byte] = std::ranges::mismatch(value, live_value);
-  if (byte != value.end() && live_byte != live_value.end()) {
-    *byte = static_cast<char>(
-        shift_number(static_cast<std::uint8_t>(*byte), static_cast<std::uint8_t>(*live_byte)));
-  }
-  return value;
+  if (byte == value.end() || live_byte == live_value.end()) return std::nullopt;
+  return {{static_cast<std::uint8_t>(*live_byte), static_cast<std::uint8_t>(*byte),
+           byte - value.begin()}};
 }
 
 }  // namespace
+
+void Translator::record_issued_number(ByteView live_value, ByteView value) {
+  if (value.size() > kMaxQuantityDigitCount) return;
+  if (const auto numbers = parse_numbers(live_value, value))
+    issued_numbers_.push_back(numbers->replica);
+  if (issued_numbers_.size() > kMaxIssuedNumberCount) issued_numbers_.pop_front();
+}
+
+// As a quantity the result should act like the replica's value, and as a handle be invalid. A large
+// quantity is the likelier cause of a failure, so it changes least. Handles just above a small one
+// are often valid too, and so is any that the replica has issued.
+Bytes Translator::shift_value(ByteView live_value, Bytes value, bool keeps_alignment) const {
+  const std::optional<NumberPair> numbers = parse_numbers(live_value, value);
+  if (!numbers) return value;
+  const auto [live_number, number, byte_offset] = *numbers;
+  const std::uint64_t step = keeps_alignment ? numbers->get_alignment() : 1;
+  std::uint64_t result = number > live_number
+                             ? number - step
+                             : number + ((live_number - number) / step + 1) / 2 * step;
+  const auto is_issued = [this](std::uint64_t candidate) {
+    return std::ranges::find(issued_numbers_, candidate) != issued_numbers_.end();
+  };
+  if (is_issued(result) || (keeps_alignment && result == live_number)) {
+    std::uint64_t unused = std::max(result, number) + step;
+    while (is_issued(unused)) unused += step;
+    if (!byte_offset || unused <= UINT8_MAX) result = unused;
+  }
+  if (!byte_offset) return std::to_string(result);
+  value[*byte_offset] = static_cast<char>(result);
+  return value;
+}
 
 void Translator::add_replies(const Scope& scope, ByteView live_reply, ByteView replica_reply) {
   std::optional<Trial>& trial = trials_[scope.connection_id % trials_.size()];
@@ -70,6 +106,7 @@ void Translator::add_replies(const Scope& scope, ByteView live_reply, ByteView r
   }
   for (const ValuePair& value : find_chosen_values(live_reply, replica_reply)) {
     index_.add_value(scope, live_reply, replica_reply, value, reply_count_);
+    record_issued_number(value.live.slice(live_reply), value.replica.slice(replica_reply));
   }
   ++reply_count_;
 }
@@ -90,8 +127,12 @@ std::optional<Bytes> Translator::translate_request(const Scope& scope, ByteView 
       if (!trials.back().was_replaced) continue;
     }
     guesses->applied |= guess;
+    const ByteView live_value = match.range.slice(request);
+    if (guess != 0 &&
+        parse_numbers(live_value, match.replica_value).value_or(NumberPair()).get_alignment() > 1)
+      guesses->aligned |= guess;
     if ((guess & guesses->shifted) != 0)
-      match.replica_value = shift_value(match.range.slice(request), match.replica_value);
+      match.replica_value = shift_value(live_value, match.replica_value, guesses->keeps_alignment);
     substitutions.push_back({match.range, std::move(match.replica_value)});
   }
   // Positions that always occur together can get different scores only if they take turns.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <optional>
 #include <vector>
 
@@ -41,7 +42,11 @@ class Translator {
     bool was_replaced = false;
   };
 
+  void record_issued_number(ByteView live_value, ByteView value);
+  [[nodiscard]] Bytes shift_value(ByteView live_value, Bytes value, bool keeps_alignment) const;
+
   ValueIndex index_;
+  std::deque<std::uint64_t> issued_numbers_;        // The latest short values of the replica.
   std::array<std::int8_t, 4096> scores_{};          // By position.
   std::array<std::optional<Trial>, 256> trials_{};  // By connection.
   std::size_t reply_count_ = 0;

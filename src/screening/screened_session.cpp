@@ -178,6 +178,7 @@ bool ScreenedSession::send_inputs(Connection& connection) {
   if (request.operations(operation_index_).connection_index() == 0) {
     connection.guesses.literal = request.literal_guesses();
     connection.guesses.shifted = request.shifted_guesses();
+    connection.guesses.keeps_alignment = request.keeps_alignment();
   }
   do {
     const ByteView input = connection.authentication_skipper.filter_message(
@@ -306,8 +307,10 @@ void ScreenedSession::finish_request() {
   const screening_wire::Request& request = requests_.front();
   if (request.request_id() != 0) {
     result_.set_request_id(request.request_id());
-    if (const Connection* connection = find_connection(0))
+    if (const Connection* connection = find_connection(0)) {
       result_.set_applied_guesses(connection->guesses.applied);
+      result_.set_aligned_guesses(connection->guesses.aligned);
+    }
     result_.set_is_first_run(request_step_count_ == context_.replica_step_count &&
                              !context_.replica->has_skipped_program());
     *context_.results.add_results() = result_;

@@ -120,7 +120,20 @@ def test_quantities_are_screened_as_the_client_sent_them(create_cluster):
     assert json.loads(send_request(connection, "/stock")) == {"stock": 500}
     assert send_request(connection, "/print", length=500)
     assert send_request(connection, "/handle-print", handle=handle, length=500)
+    assert send_request(connection, "/print-hundreds", length=500)
     assert_blocked_count(host, 0)
+
+
+def test_variant_is_blocked_if_its_session_has_consecutive_handles(create_cluster):
+    origin, host = start_hosts(create_cluster, host_count=2)
+    for _ in range(10):
+        open_handle(connect(host, "127.0.3.1"))
+    protect_host(origin)
+    host.wait_for_filter_count()
+    connection = connect(host, "127.0.4.1")
+    handles = [json.loads(send_request(connection, "/open-wide"))["handle"] for _ in range(8)]
+    send_request(connection, "/use-wide", handle=handles[1], text=VARIANT)
+    assert_blocked_count(host, 1)
 
 
 def test_variants_are_blocked_if_they_repeat_a_number_or_need_a_login(create_cluster):

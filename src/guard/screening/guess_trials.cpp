@@ -25,15 +25,23 @@ GuessSet GuessTrials::take_literal_guesses() {
   return 0;
 }
 
-bool GuessTrials::start_probes(GuessSet applied) {
+bool GuessTrials::start_probes(GuessSet applied, GuessSet aligned) {
   unprobed_ = applied & binding::kNumberGuesses & ~probed_;
+  unprobed_aligned_ = unprobed_ & aligned;
   probed_ |= unprobed_;
   return unprobed_ != 0;
 }
 
+GuessSet GuessTrials::get_shifted_guess() const {
+  const GuessSet guesses = unprobed_ != 0 ? unprobed_ : unprobed_aligned_;
+  return guesses & -guesses;
+}
+
 void GuessTrials::finish_probe(bool has_failed) {
-  if (has_failed) quantities_ |= get_shifted_guess();
-  unprobed_ &= unprobed_ - 1;
+  const GuessSet guess = get_shifted_guess();
+  if (has_failed) quantities_ |= guess;
+  if (has_failed || keeps_alignment()) unprobed_aligned_ &= ~guess;
+  unprobed_ &= ~guess;
 }
 
 }  // namespace tocsin

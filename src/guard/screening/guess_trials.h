@@ -17,11 +17,13 @@ class GuessTrials {
   [[nodiscard]] binding::GuessSet take_literal_guesses();
 
   // Call it after a failed run. Returns whether that run must be repeated with a shifted number.
-  [[nodiscard]] bool start_probes(binding::GuessSet applied);
+  [[nodiscard]] bool start_probes(binding::GuessSet applied, binding::GuessSet aligned);
   // Call it with the result of each such run. The original run is repeated after the last one.
   void finish_probe(bool has_failed);
   // 0 unless the next run is a probe.
-  [[nodiscard]] binding::GuessSet get_shifted_guess() const { return unprobed_ & -unprobed_; }
+  [[nodiscard]] binding::GuessSet get_shifted_guess() const;
+  // An aligned number that has not failed gets a second probe, after all the first ones.
+  [[nodiscard]] bool keeps_alignment() const { return unprobed_ == 0 && unprobed_aligned_ != 0; }
   [[nodiscard]] binding::GuessSet get_quantities() const { return quantities_; }
 
  private:
@@ -29,6 +31,7 @@ class GuessTrials {
   binding::GuessSet quantities_ = 0;
   binding::GuessSet probed_ = 0;  // Includes unprobed_.
   binding::GuessSet unprobed_ = 0;
+  binding::GuessSet unprobed_aligned_ = 0;
   std::vector<binding::GuessSet> tried_literal_sets_;
 };
 

@@ -90,7 +90,8 @@ bool ScreeningPipeline::probe_guesses(ScreeningJob& job, const RunResult& result
     job.guess_trials.finish_probe(is_failure && !result.is_reopened());
   } else if (job.stage == ScreeningStage::Literal && !job.scope.has_history && is_failure) {
     job.scope.has_history = true;
-  } else if (!is_failure || !job.guess_trials.start_probes(result.applied_guesses())) {
+  } else if (!is_failure ||
+             !job.guess_trials.start_probes(result.applied_guesses(), result.aligned_guesses())) {
     return false;
   } else if (is_failure_exact(job)) {
     // It explains the failure of the shared replica, whatever the probes show.

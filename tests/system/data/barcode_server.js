@@ -31,6 +31,10 @@ const routes = {
     routes["/private"]({...body, token: new URLSearchParams(body.query).get("token")}),
   "/open": (body) => `{"handle": ${lastHandle += body.is_skip ? 200 : 1}}`,
   "/use": (body) => body.handle == lastHandle ? encodeBarcode(body.text) : null,
+  "/open-wide": () => `{"handle": ${100000 + ++lastHandle}}`,
+  "/use-wide": (body) =>
+    body.handle > 100000 && body.handle <= 100000 + lastHandle ? encodeBarcode(body.text) : null,
+  "/print-hundreds": (body) => body.length % 100 == 0 ? routes["/print"](body) : null,
   "/stock": (body) => `{"stock": ${stock -= body.used || 0}}`,
   "/print": (body) => encodeBarcode("B".repeat(body.length / 10)),
   "/handle-print": (body) => body.handle == lastHandle ? routes["/print"](body) : null,
