@@ -18,4 +18,6 @@ Found by independent model testers at a488f1a: `flood-from-shared-addresses`, `f
 
 `permits` gave no result, also with version 0.4.0. That version passed 30 toys at 1,000/s: also `gatehouse`, `shipments` and `spooler`. `shipments` and `docks` restarted once there, before [a fix](bug-short-handle-lets-variant-pass.md) that was shown only for `shipments`. From other addresses, both pass all 37 at 1,000/s.
 
+**The three regressions.** `gatehouse` passes since [a fix](bug-hit-rereads-data-files.md). `shipments` passed three later runs of three, and failed one on an overloaded machine. `spooler` still fails, with 45 of 400 sessions, and passes 500/s. Version 0.4.0 let 78 to 92% of its frames skip screening during the attack, and in two later runs also failed 1 and 31 sessions. No check dominates the profile: each harmless request forks a shell in the live service, and a process in a replica.
+
 **Tests.** Expected failures: `flood_holds_service_threads`, `flood_of_masked_variants`, `flood_saturates_shared_replica`.

@@ -5,6 +5,7 @@
 
 #include "execution_filter/linux/code/string_literals.h"
 #include "execution_filter/linux/policy/data_files.h"
+#include "platform/clock.h"
 #include "platform/linux/process/procfs.h"
 
 namespace tocsin {
@@ -12,6 +13,8 @@ namespace {
 
 // They return the home directory without the variable. Each also has a form that ends with "_r".
 constexpr std::array<std::string_view, 2> kUserDatabaseFunctions = {"getpwuid", "getpwnam"};
+
+constexpr Duration kDataFileCacheLifetime = std::chrono::seconds(1);
 
 bool imports_symbol(const ModuleImage& image, std::string_view prefix) {
   const ByteView names = image.get_frame_table().get_file().get_section_content(".dynstr");
@@ -47,6 +50,10 @@ bool has_client_chosen_program(int task_id, const ObservedExec& call,
     }
   }
   constants.read_data_files = [&] {
+    DataFileCache& cache = plans.data_file_cache;
+    const decltype(cache.key) key{modules, constants.working_directory,
+                                  read_status_number(task_id, "Uid")};
+    if (cache.key == key && get_current_time() < cache.expiry_time) return cache.texts;
     std::vector<Bytes> configuration = images.get_configuration_texts();
     std::erase_if(configuration,
                   [&](const Bytes& text) { return is_unused_variable(constants.sections, text); });
@@ -54,8 +61,10 @@ bool has_client_chosen_program(int task_id, const ObservedExec& call,
     std::vector<Bytes> texts =
         read_data_files(task_id, sections, configuration, plans.first_alert_unix_ms);
     // A replica can write its seed files, so it is their first content that counts.
-    if (plans.first_alert_unix_ms == 0)
+    if (plans.first_alert_unix_ms == 0) {
       std::ranges::copy(images.get_seed_texts(), std::back_inserter(texts));
+      cache = {key, texts, get_current_time() + kDataFileCacheLifetime};
+    }
     return texts;
   };
   CallPolicy policy{plans.allowed_programs};
