@@ -6,5 +6,7 @@
 - **Fix.** The local verdict is inconclusive. Still open: the overlay treats it as refuted, and screening passes the input.
   An inconclusive verdict in the overlay would keep a returning host closed for ever, because it awaits a verdict on its
   own build. A verdict without a penalty would let forgeries reach the limit at no cost. Neither was built.
+  Charging it as a hang would change only `penalty_count`: by reading, the sender would still move to the shared budget, and
+  lose the second chance that a refutation gives. A receiver sees the same run for a true alert and for a forgery.
 - **Test.** `reports_the_replica_limit_for_input_that_hangs`. `test_replica_limit_is_not_charged_to_the_sender_of_a_true_alert`
   is expected to fail.

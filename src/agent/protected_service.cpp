@@ -19,6 +19,8 @@ constexpr Duration kLoadRetryDelay = std::chrono::seconds(1);
 // Input that is forwarded this soon after a filter is sent may have preceded it in the guard.
 constexpr Duration kEnforcementMargin = std::chrono::seconds(1);
 
+constexpr std::size_t kMaxRecentExecCount = 16;
+constexpr Duration kMaxRecentExecAge = std::chrono::seconds(10);
 constexpr std::size_t kMaxUnexplainedCrashCount = 16;
 
 // The policy decides what is a violation, so a filter or a refutation holds under one policy only.
@@ -81,7 +83,10 @@ Result<> ProtectedService::start_supervisor(const Config& host_config) {
       .on_crash = [this](const ServiceCrash& crash) { handle_crash(crash); },
       .on_exec =
           [this](const ServiceExec& exec) {
-            if (detector_) detector_->report_exec(exec.call.path, exec.call.arguments);
+            if (!detector_) return;
+            if (recent_execs_.size() == kMaxRecentExecCount) recent_execs_.pop_front();
+            recent_execs_.emplace_back(get_current_time(), exec);
+            detector_->report_exec(exec.call.path, exec.call.arguments);
           },
       .on_stopped = [this](const std::string& reason) { handle_stopped(reason); },
       .on_filter_hit = std::bind_front(&ProtectedService::handle_filter_hit, this),
@@ -266,6 +271,10 @@ void ProtectedService::start_pool() {
       context_.io_context, *pool_, std::bind_front(&ProtectedService::install_input_filter, this));
   deferred_crash_reason_.reset();
   for (const auto& target_address : unexplained_crashes_) detector_->report_crash(target_address);
+  for (const auto& [time, exec] : recent_execs_) {
+    if (get_current_time() < time + kMaxRecentExecAge)
+      detector_->report_exec(exec.call.path, exec.call.arguments);
+  }
   reverifier_.start_passes();
   context_.node.handle_replica_change(get_current_time());
 }
@@ -366,6 +375,7 @@ void ProtectedService::handle_verdict(std::list<PendingCheck>::iterator check,
 
 void ProtectedService::handle_detection(Detection detection) {
   if (detection.source == DetectionSource::CrashMonitor) unexplained_crashes_.clear();
+  recent_execs_.clear();
   Finding& finding = detection.finding;
   const bool has_reached_service =
       detection.source != DetectionSource::Screening || config_.guard.mode == GuardMode::Observe;
@@ -391,6 +401,7 @@ void ProtectedService::handle_detection_filter(Filter filter) {
 
 void ProtectedService::handle_known_bug_reached(const Bug& bug, const ObservedSession& session) {
   unexplained_crashes_.clear();
+  recent_execs_.clear();
   const BugId bug_id = compute_bug_id(bug.type, bug.code_location);
   context_.events.write_event("known_bug_reached",
                               {{"service", config_.name},

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <asio/steady_timer.hpp>
+#include <deque>
 #include <functional>
 #include <list>
 #include <memory>
@@ -160,6 +161,8 @@ class ProtectedService {
   OpaqueReplicaSpec pool_spec_;
   // The target addresses of the crashes under analysis. The next detector takes them over.
   std::vector<std::optional<std::uint64_t>> unexplained_crashes_;
+  // It also takes over these, because their request may have loaded the library that made them.
+  std::deque<std::pair<TimePoint, ServiceExec>> recent_execs_;
   std::optional<std::string> deferred_crash_reason_;  // While requested libraries are awaited.
   Timer replacement_timer_;                           // Set while the pool is outdated.
   Timer library_timer_;

@@ -130,8 +130,13 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
       executed_programs_.add_name(Bytes(get_program_file_name(name.text)), current_time);
     // The first of several names is a shell or a wrapper, whose short name most input contains.
     const auto commands = std::span(names).subspan(names.size() > 1 ? 1 : 0);
+    std::size_t first_offset = SIZE_MAX;
+    for (const SourceText& name : commands)
+      first_offset = std::min(first_offset, name.offsets.front());
     for (const SourceText& name : commands) {
       const ByteView file_name = get_program_file_name(name.text);
+      if (name.offsets.front() > first_offset)
+        executed_programs_.add_name(mark_as_later_command(file_name), current_time);
       for (const std::size_t length : list_client_end_indices(file_name))
         add_program_name(Bytes(file_name.substr(0, length)));
     }

@@ -144,7 +144,7 @@ void SessionSearch::apply_result(const std::vector<Candidate>& candidates,
            (unexplained_count_ == 0 && !candidate.names_program &&
             candidate.session->last_input_time <= earliest_known_bug_time_);
   });
-  if (events_.crash_count == 0 || has_found_violation_) return;
+  if ((events_.crash_count == 0 && unexplained_count_ == 0) || has_found_violation_) return;
   if (candidates_.empty() && !has_reproduced_crash_) add_joined_candidates();
   if (!candidates_.empty()) return;
   const auto end = remaining_sessions_.begin() +
@@ -159,6 +159,8 @@ void SessionSearch::add_joined_candidates() {
   std::erase_if(logged_sessions,
                 [this](const auto& session) { return examined_sessions_.has_violation(*session); });
   for (const auto& session : leading_sessions_) {
+    if (events_.crash_count == 0 && !contains_program_name(*session, events_.program_names))
+      continue;
     std::ranges::move(join_preceding_sessions(session, logged_sessions),
                       std::back_inserter(candidates_));
   }

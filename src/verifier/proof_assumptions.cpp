@@ -16,6 +16,8 @@ constexpr std::size_t kMaxCombinedHelperCount = 3;
 constexpr std::array<ByteView, 3> kHelperOutputs = {
     "1\n", "helper: 1.0\n",
     "0123456789abcdef0123456789abcdef0123456789abcdef0123456789abcdef  /helper\n"};
+// A random choice of two values then seems to depend on the input once in 2^17 checks.
+constexpr std::size_t kMaxRepetitionCount = 16;
 constexpr std::size_t kMinStubWordBytes = 3;
 // A shorter word is a key or a login, and not the value that overflows.
 constexpr std::size_t kMinOverflowingWordBytes = 32;
@@ -147,17 +149,26 @@ class AssumptionSearch {
     const auto original_inputs = list_helper_inputs(observation_.outcome);
     if (inputs == original_inputs) return false;
     if (inputs.size() != original_inputs.size()) return true;
-    // Arguments and variables that hold a time, a port or a temporary name differ in every run.
-    TOCSIN_ASSIGN_OR_RETURN(repetition, replayer_.replay_script(observation_.script));
-    const auto repeated_inputs = list_helper_inputs(repetition);
     const Bytes changed_input = concatenate_messages(changed.messages);
+    std::vector<std::size_t> changed_indices;
     for (std::size_t index = 0; index < inputs.size(); ++index) {
       if (inputs[index] == original_inputs[index]) continue;
-      if (index >= repeated_inputs.size() || repeated_inputs[index] == original_inputs[index] ||
-          has_changed_bytes(inputs[index], changed_input, observation_.input))
-        return true;
+      if (has_changed_bytes(inputs[index], changed_input, observation_.input)) return true;
+      changed_indices.push_back(index);
     }
-    return false;
+    // A time, a port or a random choice also varies between runs of one script.
+    for (std::size_t run_index = 0; run_index < kMaxRepetitionCount && !changed_indices.empty();
+         ++run_index) {
+      const bool is_original = run_index % 2 == 0;
+      TOCSIN_ASSIGN_OR_RETURN(repetition,
+                              replayer_.replay_script(is_original ? observation_.script : changed));
+      const auto repeated_inputs = list_helper_inputs(repetition);
+      if (repeated_inputs.size() != inputs.size()) return true;
+      std::erase_if(changed_indices, [&](std::size_t index) {
+        return repeated_inputs[index] != (is_original ? original_inputs : inputs)[index];
+      });
+    }
+    return !changed_indices.empty();
   }
 
   Assumption test_helpers() {

@@ -40,6 +40,7 @@ struct ProofRequest {
   Claim claim;
   TracingPolicy tracing = TracingPolicy::WhenUndecided;
   // The live service has committed a violation on this input, so its back ends have accepted it.
+  // Screening must assume so, because asking them would run the exploit.
   bool is_confirmed_live = false;
 };
 

@@ -75,9 +75,12 @@ Result<Verification> verify_alert(Replayer& replayer, const Alert& alert, ClaimM
 }
 
 Result<Verification> classify_script(Replayer& replayer, const ReplayScript& script,
-                                     TracingPolicy tracing, const KnownBugs& known_bugs) {
-  TOCSIN_ASSIGN_OR_RETURN(verification,
-                          verify_script(replayer, script, {.tracing = tracing}, known_bugs));
+                                     TracingPolicy tracing, const KnownBugs& known_bugs,
+                                     bool accepts_stub_answers) {
+  TOCSIN_ASSIGN_OR_RETURN(
+      verification,
+      verify_script(replayer, script,
+                    {.tracing = tracing, .is_confirmed_live = accepts_stub_answers}, known_bugs));
   // The sleeping task may hold the request, so screening must not pass it.
   if (const ReplayOutcome& outcome = verification.observation.outcome;
       !verification.proof && outcome.has_skipped_sleep &&

@@ -21,8 +21,10 @@ struct Verification {
                                                 const KnownBugs& known_bugs);
 
 // Decides whether input that makes no claim commits any violation.
+// accepts_stub_answers is as in find_proof_assumption.
 [[nodiscard]] Result<Verification> classify_script(Replayer& replayer, const ReplayScript& script,
                                                    TracingPolicy tracing,
-                                                   const KnownBugs& known_bugs);
+                                                   const KnownBugs& known_bugs,
+                                                   bool accepts_stub_answers = false);
 
 }  // namespace tocsin

@@ -87,7 +87,8 @@ class CandidateAnalysis {
     return request_.executed_programs &&
            std::ranges::any_of(observation.candidates, [&](const CandidateViolation& candidate) {
              return candidate.is_injected &&
-                    request_.executed_programs->contains(candidate.original_file_name);
+                    request_.executed_programs->contains(
+                        mark_as_later_command(candidate.original_file_name));
            });
   }
 
@@ -101,7 +102,7 @@ class CandidateAnalysis {
         names.erase(name.text.substr(name.text.rfind('/') + 1));
     }
     return std::ranges::any_of(names, [&](const Bytes& name) {
-      return !name.empty() && observation.input.find(name) != Bytes::npos;
+      return !name.empty() && !name.starts_with('/') && observation.input.find(name) != Bytes::npos;
     });
   }
 
@@ -129,8 +130,10 @@ class CandidateAnalysis {
     const bool has_replaced_login = std::ranges::any_of(layout.routes, is_login) ||
                                     std::ranges::any_of(layout.bindings, is_login);
     if (proof.program) {
+      const Bytes& name = proof.program->original_file_name;
       return (observation.divergence || has_replaced_login || !proof.skipped_programs.empty()) &&
-             !request_.executed_programs->contains(proof.program->original_file_name);
+             !request_.executed_programs->contains(
+                 proof.program->is_injected ? mark_as_later_command(name) : name);
     }
     if (!proof.skipped_programs.empty() && !request_.follows_crash &&
         may_helper_have_refused(recorded.recorded_replies.back(), observation, proof))

@@ -9,6 +9,12 @@
 
 namespace tocsin {
 
+// The entry of AnalysisRequest::executed_programs for a program that follows another command of a
+// script, as an injected one does.
+[[nodiscard]] inline Bytes mark_as_later_command(ByteView file_name) {
+  return '/' + Bytes(file_name) + '/';
+}
+
 struct AnalysisRequest {
   std::vector<ReplayScript> candidates;  // Most likely first.
   // The analysis stops once it has explained this many events. A candidate that reaches a known bug

@@ -156,8 +156,9 @@ Result<JobRunner::Report> JobRunner::run_classification(const worker_protocol::J
   if (scripts.empty()) return make_error("the job has script_count=0");
   Report report;
   for (const ReplayScript& script : scripts) {
-    TOCSIN_ASSIGN_OR_RETURN(
-        verification, classify_script(replayer_, script, get_tracing_policy(job), known_bugs_));
+    TOCSIN_ASSIGN_OR_RETURN(verification,
+                            classify_script(replayer_, script, get_tracing_policy(job), known_bugs_,
+                                            job.classification().accepts_stub_answers()));
     const ReplayOutcome& outcome = verification.observation.outcome;
     set_verdict(report, verification.result);
     report.set_depends_on_end_of_input(verification.proof &&

@@ -111,6 +111,7 @@ void WorkerPool::analyse_sessions(const AnalysisRequest& request,
 void WorkerPool::classify_session(JobKind kind, const std::vector<ReplayScript>& scripts,
                                   SessionHandler handler) {
   Job job{.kind = kind};
+  job.request.mutable_classification()->set_accepts_stub_answers(kind == JobKind::Screening);
   job.request.set_traces_harmless_runs(true);
   encode_scripts(scripts, *job.request.mutable_classification()->mutable_scripts());
   job.on_report = [handler = std::move(handler)](WorkerReport report) {

@@ -222,6 +222,59 @@ def test_injection_beside_a_sleeping_thread_gives_an_alert(start_toy, flags):
         wait_for_coverage(receiver)
 
 
+def test_random_helper_argument_refutes_no_alert(start_toy):
+    flags = "-DCONDITION=has_random_printer() -DACTION=copy_label(line)"
+    (host,) = start_toy("program_runner.c", flags)
+    path = host.directory / "overflow.alert"
+    path.write_bytes(encode_alert("toy", [b"A" * 120 + b"\n"], (0, 0, 0), BUFFER_OVERFLOW))
+    for _ in range(16):
+        assert "verified" in host.run("alert", "verify", path, check=False).stdout
+
+
+def test_refused_request_that_names_the_helper_raises_no_alert(start_toy):
+    flags = "-DCONDITION=is_accepted_by_fixed_helper() -DACTION=print_label(line)"
+    (host,) = start_toy("program_runner.c", flags, shadow_share=1.0)
+    send_refused_sessions(host, [b"box; false"], [b"REFUSED"])
+    assert host.read_events("alert_raised") == []
+
+
+def test_command_substitution_behind_a_helper_is_proved(start_toy):
+    flags = "-DCONDITION=has_spool_directory() -DACTION=print_label(line)"
+    (host,) = start_toy("program_runner.c", flags)
+    send_trigger(host, b"$(inertmissingtool)")
+    host.wait_for_filter_count()
+
+
+def test_injection_after_a_login_on_another_connection_is_proved(start_toy):
+    origin, receiver = start_toy("staged_printer.c", host_count=2)
+    run_session(origin.port, b"LOGIN guest")
+    run_session(origin.port, b"PRINT " + TRIGGERS["print_label"])
+    receiver.wait_for_filter_count()
+
+
+def test_injection_that_loads_its_plugin_is_proved(start_toy, data_path):
+    directory = data_path.with_suffix(".d")
+    directory.mkdir()
+    source_name = str(SOURCE_DIRECTORY / "staged_printer.c")
+    plugin_path = compile_toy(source_name, directory, "-shared -fPIC -DIS_PLUGIN")
+    plugin_path.rename(directory / "libprinter.so")
+    origin, receiver = start_toy("staged_printer.c", host_count=2)
+    run_session(origin.port, b"PLUGIN " + TRIGGERS["print_label"])
+    receiver.wait_for_filter_count()
+
+
+def test_screening_blocks_a_second_bug_behind_a_stub(start_toy):
+    flags = "-DCONDITION=length<99||is_listed_by_backend(line)"
+    flags += " -DACTION=(length<99?print_label:copy_label)(line)"
+    (host,) = start_toy(
+        "program_runner.c", flags, skip_screening="never", replica={"backend_stubs": [STUB]}
+    )
+    send_trigger(host, TRIGGERS["print_label"])
+    wait_for_coverage(host)
+    send_trigger(host, TRIGGERS["copy_label"])
+    wait_until(lambda: host.read_events("input_blocked"))
+
+
 def test_answered_exploit_in_a_long_session_names_its_client(start_toy):
     (host,) = start_toy("shared_login.c", "-O1 -DANSWERS_EXPLOIT", shadow_share=0.0)
     run_session(host.port, *[b"#" * 8000] * 100, b"A" * 120)

@@ -105,6 +105,8 @@ static int has_job_directory(void) {
   return system(command) == 0;
 }
 
+static int has_random_printer(void) { return system(arc4random() % 2 ? "true 0" : "true 1") == 0; }
+
 static int export_job_id(void) {
   struct timespec time;
   char text[16];
