@@ -201,6 +201,21 @@ ctypes.CDLL("libsystemd.so.0").sd_notify(0, b"MAINPID=%d" % pid)
     wait_until(lambda: "ActiveState=active" in read_state(host))
 
 
+def test_forking_unit_is_ready_although_its_launcher_names_the_main_process(host):
+    source = f"""
+import ctypes, subprocess
+pid = subprocess.Popen("{SERVER_COMMAND}".split(), env={{}}).pid
+ctypes.CDLL("libsystemd.so.0").sd_notify(0, b"MAINPID=%d" % pid)
+"""
+    host.write_file("/opt/launch.py", source)
+    settings = "Type=forking\nNotifyAccess=all\nExecStart=/usr/bin/python3 /opt/launch.py\n"
+    host.write_file("/etc/systemd/system/store.service", UNIT_TEXT + settings)
+    host.start_unit("store tocsin")
+    wait_until(lambda: run_command(host, "ping"))
+    host.run("service", "adopt", "store", "--apply")
+    assert "ActiveState=active" in read_state(host)
+
+
 def test_exec_in_a_start_script_does_not_repeat_a_broadcast(host):
     number = int(signal.SIGRTMIN + 1)  # Unlike SIGTERM, two of these are never merged.
     host.write_file("/opt/start.sh", f"trap : TERM {number}\n{EXEC_COMMAND} sigwait\n")

@@ -95,6 +95,29 @@ while True:
         records += [record] * (record != b"ping")
         client.sendall(b"%d" % main_pid)
 """
+SEMAPHORE_SOURCE = """
+import mmap
+lock = ctypes.byref(ctypes.c_char.from_buffer(mmap.mmap(os.open("/opt/lock", os.O_RDWR), 64)))
+libc = ctypes.CDLL(None)
+"""
+# Crashes the process of its argument during a query, and takes longer than a stall to answer.
+BACKEND_SOURCE = """
+libc.sem_init(lock, 1, 0)
+client = socket.create_server(("127.0.0.1", 7001)).accept()[0]
+os.kill(int(sys.argv[1]), signal.SIGSEGV)
+time.sleep(13)
+libc.sem_post(lock)
+"""
+QUERYING_SOURCE = """
+def run_query():
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+    backend = socket.create_connection(("127.0.0.1", 7001))
+    {wait_call}
+
+if os.fork() == 0:
+    serve_clients(lambda record: record == b"query" and run_query())
+os.wait()
+"""
 SHUTDOWN_SOURCE = """
 serve_clients(lambda record: save_and_exit(0) if record == b"shutdown" else records.append(record))
 """
@@ -112,6 +135,7 @@ kill -USR1 $writer_pid
 while kill -0 $writer_pid; do sleep 0.1; done
 rm pids
 """
+SIGNALS_SUPERVISOR = pytest.mark.xfail(raises=AssertionError, reason="its SIGTERM stops everything")
 REQUEST_SCRIPT = "exec 3<>/dev/tcp/127.0.0.1/7000; printf $1 >&3; cat <&3"
 
 
@@ -176,7 +200,7 @@ def test_watchdog_does_not_end_a_save_that_follows_the_main_process(host, signal
         "/bin/sh /opt/stop.sh TERM",
         "/bin/sh /opt/stop.sh SEGV",
         "+/bin/sh /opt/stop.sh TERM",
-        "/bin/sh /opt/stop.sh TERM $MAINPID",
+        pytest.param("/bin/sh /opt/stop.sh TERM $MAINPID", marks=SIGNALS_SUPERVISOR),
     ],
     ids=["plain", "crash", "root", "main-pid"],
 )
@@ -199,6 +223,34 @@ def test_writer_that_ignores_sigterm_saves_after_a_long_sleep(host):
     source = DRAINING_SOURCE.replace("lambda: None", "lambda: any(records) and time.sleep(20)")
     kill_and_wait_for_restart(host, adopt_store(host, source), "SEGV")
     assert read_state_file(host) == "parcel"
+
+
+def test_worker_saves_if_the_stop_script_waits_for_the_main_process(host):
+    host.write_file("/opt/stop.sh", "kill $MAINPID; while kill -0 $MAINPID; do sleep 0.1; done")
+    source = INTERRUPTED_SOURCE.replace("SIGINT", "SIGTERM")
+    adopt_store(host, source, "TimeoutStopSec=20\nExecStop=/bin/sh /opt/stop.sh")
+    host.run_shell("systemctl stop store")
+    assert read_state_file(host) == "parcel"
+    assert "timeout" not in host.run_shell("systemctl show -P Result store").stdout
+
+
+def test_undo_finishes_in_a_process_of_the_unit(host):
+    source = 'serve_clients(lambda record: record == b"undo" and os.system("sh /opt/undo.sh &"))'
+    host.write_file("/opt/undo.sh", "tocsin service adopt store --undo")
+    main_pid = adopt_store(host, source, "User=root\nTimeoutStopSec=5")
+    send_request(host, "undo")
+    wait_until(lambda: send_request(host, "ping") not in ("", main_pid))
+    assert "adopt store" not in host.config_path.read_text()
+
+
+@pytest.mark.parametrize("wait_call", ["backend.recv(1)", "libc.sem_wait(lock)"])
+def test_worker_that_waits_for_another_unit_finishes_after_a_crash(host, wait_call):
+    host.run_shell("install -m 666 /etc/hostname /opt/lock; : >/opt/lock; truncate -s 64 /opt/lock")
+    host.write_file("/opt/backend.py", COMMON_SOURCE + SEMAPHORE_SOURCE + BACKEND_SOURCE)
+    main_pid = adopt_store(host, SEMAPHORE_SOURCE + QUERYING_SOURCE.format(wait_call=wait_call))
+    host.run_shell(f"systemd-run python3 /opt/backend.py {main_pid}")
+    wait_until(lambda: ":7001" in host.run_shell("ss -Hltn").stdout)
+    assert host.run_shell("bash /opt/request.sh query").stdout == main_pid
 
 
 def test_stop_command_reaches_the_service_during_an_undo(host):

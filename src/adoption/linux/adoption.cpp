@@ -8,6 +8,7 @@
 
 #include "config/config.h"
 #include "platform/child_process.h"
+#include "platform/linux/process/procfs.h"
 
 namespace tocsin {
 namespace {
@@ -68,6 +69,14 @@ Result<> start_units(std::vector<std::string> arguments) {
   arguments.insert(arguments.begin(), {"start", "--"});
   TOCSIN_RETURN_IF_ERROR(run_systemctl(std::move(arguments)));
   return {};
+}
+
+// As in a session of the unit's SSH server. The caller would then not outlive the unit's stop.
+bool is_supervised_by_unit(const std::string& unit_name) {
+  const int tracer_id = read_status_number(getpid(), "TracerPid");
+  const std::string main_id =
+      run_systemctl({"show", "--property=MainPID", "--value", "--", unit_name}).value_or("");
+  return tracer_id != 0 && tracer_id == std::atoi(main_id.c_str());
 }
 
 Result<> remove_settings(const std::string& unit_name, const AdoptionContext& context,
@@ -150,8 +159,9 @@ Result<> undo_adoption(const std::string& unit_name, const AdoptionContext& cont
   TOCSIN_RETURN_IF_ERROR(context.check_agent());  // Without it the unit could not start again.
   TOCSIN_ASSIGN_OR_RETURN(dependent_units, list_dependent_units(unit_name));
   ignore_stop_signals();
-  // ExecStop= may need the guard's listener to reach the service.
-  std::ignore = run_systemctl({"stop", "--", unit_name});  // It fails for a unit that was deleted.
+  // ExecStop= may need the guard's listener to reach the service. The stop fails for a deleted
+  // unit.
+  if (!is_supervised_by_unit(unit_name)) std::ignore = run_systemctl({"stop", "--", unit_name});
   Result<> removed = remove_settings(unit_name, context, text, original_text);
   Result<> started = restart_unit(unit_name).and_then([&] { return start_units(dependent_units); });
   return removed ? started : removed;

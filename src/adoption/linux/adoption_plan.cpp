@@ -187,6 +187,8 @@ std::string format_unit_settings(const RunningUnit& unit) {
   if (type == "forking") text += "Type=notify\n";
   if (type == "forking" && unit.get_property("NotifyAccess") == "none")
     text += "Environment=TOCSIN_HIDE_NOTIFY_SOCKET=1\n";
+  if (type == "forking" && unit.get_property("NotifyAccess") != "none")
+    text += "Environment=TOCSIN_FORKING=1\n";
   if (type.starts_with("notify") || unit.get_property("NotifyAccess") == "main")
     text += "NotifyAccess=all\n";
   if (unit.get_property("NotifyAccess") == "main" || unit.get_property("NotifyAccess") == "exec")

@@ -103,6 +103,7 @@ NotificationRelay::NotificationRelay(bool has_service_manager) {
 
 std::vector<std::string> NotificationRelay::adapt_environment(
     std::vector<std::string> environment) const {
+  std::erase(environment, "TOCSIN_FORKING=1");
   std::erase(environment, "TOCSIN_NOTIFY_ACCESS=main");
   std::erase_if(environment,
                 [](const std::string& entry) { return entry.starts_with("TOCSIN_KILL_"); });
@@ -141,7 +142,8 @@ void NotificationRelay::relay_messages(bool is_restarting,
 }
 
 void NotificationRelay::notify_readiness() const {
-  if (!has_received_main_id_) send_message("READY=1", {});
+  if (!has_received_main_id_ || std::getenv("TOCSIN_FORKING") != nullptr)
+    send_message("READY=1", {});
 }
 
 void NotificationRelay::extend_start_timeout() {

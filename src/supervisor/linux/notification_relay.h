@@ -26,7 +26,7 @@ class NotificationRelay {
   // one sender, so the relay applies the service's NotifyAccess=: with TOCSIN_NOTIFY_ACCESS=main it
   // accepts only processes that satisfy is_main_process or that these have named in MAINPID=.
   void relay_messages(bool is_restarting, const std::function<bool(int)>& is_main_process);
-  // Does nothing after the service has sent MAINPID=: it then reports its readiness itself.
+  // Does nothing after the service has sent MAINPID=, unless TOCSIN_FORKING=1 states Type=forking.
   void notify_readiness() const;
   // While this is called repeatedly, neither the unit's start nor its watchdog times out.
   void extend_start_timeout();

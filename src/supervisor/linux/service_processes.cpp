@@ -119,7 +119,7 @@ bool ServiceProcesses::ignores_termination(int task_id) const {
 
 void ServiceProcesses::check_survivors() {
   if (!is_terminating_) return;
-  stall_detector_.sample_tasks(task_ids_,
+  stall_detector_.sample_tasks(task_ids_, port_,
                                std::bind_front(&ServiceProcesses::ignores_termination, this));
   if (!stall_detector_.is_idle()) return;
   // One silent client must not delay the restart. Its worker can still save afterwards.
@@ -268,11 +268,6 @@ void ServiceProcesses::request_termination() {
   }
 }
 
-void ServiceProcesses::set_termination_deferred(bool is_deferred) {
-  is_termination_deferred_ = is_deferred;
-  if (is_terminating_ && main_id_ == 0) terminate_root_processes();
-}
-
 void ServiceProcesses::postpone_termination(Duration delay) {
   termination_time_ = get_current_time() + delay;
 }
@@ -298,10 +293,7 @@ bool ServiceProcesses::terminate_unsignalled_server() {
 
 void ServiceProcesses::terminate_root_processes() {
   if (is_signalled_) return;
-  for (const int process_id : list_root_processes()) {
-    if (!is_termination_deferred_ || process_id == find_root_ancestor(server_id_))
-      terminate_process(process_id);
-  }
+  for (const int process_id : list_root_processes()) terminate_process(process_id);
 }
 
 void ServiceProcesses::terminate_process(int process_id) {

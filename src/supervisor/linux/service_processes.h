@@ -45,9 +45,6 @@ class ServiceProcesses {
   void begin_termination(bool is_signalled);
   // Like begin_termination, and sends the first SIGTERM now.
   void request_termination();
-  // While it is deferred, the end of the main process leads to SIGTERM only for the server's
-  // branch.
-  void set_termination_deferred(bool is_deferred);
   // Makes needs_termination false until `delay` has passed.
   void postpone_termination(Duration delay);
   // Sends SIGTERM to a server to which its wrapper has passed none on, and to its siblings. Returns
@@ -128,7 +125,6 @@ class ServiceProcesses {
   TimePoint termination_time_;          // With main_end_.
   bool is_terminating_ = false;
   bool is_signalled_ = false;
-  bool is_termination_deferred_ = false;
   bool has_checked_unsignalled_server_ = false;
   bool is_ending_by_crash_ = false;
   StallDetector stall_detector_;

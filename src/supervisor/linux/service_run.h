@@ -70,9 +70,6 @@ class ServiceRun {
   // See ServiceProcesses. The run then lasts until no process is left.
   void begin_termination(bool is_signalled);
   void request_termination();
-  void set_termination_deferred(bool is_deferred) {
-    processes_.set_termination_deferred(is_deferred);
-  }
   void postpone_termination(Duration delay) { processes_.postpone_termination(delay); }
   [[nodiscard]] bool terminate_unsignalled_server() {
     return processes_.terminate_unsignalled_server();

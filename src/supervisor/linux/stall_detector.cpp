@@ -1,5 +1,6 @@
 #include "supervisor/linux/stall_detector.h"
 
+#include <linux/futex.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -9,6 +10,7 @@
 #include "platform/linux/network/service_socket.h"
 #include "platform/linux/process/ptrace.h"
 #include "sandbox/linux/replay/blocked_tasks.h"
+#include "supervisor/linux/input_wait.h"
 #include "supervisor/linux/orphaned_connections.h"
 
 namespace tocsin {
@@ -23,26 +25,44 @@ constexpr std::array kInternalWaitNumbers = {
     SYS_ppoll, SYS_select, SYS_pselect6,   SYS_accept,      SYS_accept4,
     SYS_wait4, SYS_waitid, SYS_readv,      SYS_recvfrom,    SYS_recvmsg};
 
-bool has_event_source(int process_id) {
-  return std::ranges::any_of(list_task_descriptors(process_id), [&](int descriptor) {
-    const std::string target = read_task_link(process_id, fmt::format("fd/{}", descriptor));
-    if (target == "anon_inode:[timerfd]") return true;
-    if (descriptor <= STDERR_FILENO || !target.starts_with("socket:")) return false;
-    const FileDescriptor socket = duplicate_task_descriptor(process_id, process_id, descriptor);
-    const std::optional<Endpoint> endpoint = get_bound_endpoint(socket.get());
-    return !is_listening_socket(socket.get()) && !(endpoint && endpoint->port == 0);
-  });
+bool is_event_source(int process_id, int descriptor) {
+  const std::string target = read_task_link(process_id, fmt::format("fd/{}", descriptor));
+  if (target == "anon_inode:[timerfd]") return true;
+  if (descriptor <= STDERR_FILENO || !target.starts_with("socket:")) return false;
+  const FileDescriptor socket = duplicate_task_descriptor(process_id, process_id, descriptor);
+  const std::optional<Endpoint> endpoint = get_bound_endpoint(socket.get());
+  return !is_listening_socket(socket.get()) && !(endpoint && endpoint->port == 0);
 }
 
-bool has_internal_wait(int task_id) {
+bool has_event_source(int process_id) {
+  return std::ranges::any_of(list_task_descriptors(process_id),
+                             std::bind_front(is_event_source, process_id));
+}
+
+// A wait for a client counts as internal.
+bool has_internal_wait(int task_id, PrivatePort& port) {
   const std::optional<BlockedSyscall> call = read_blocked_syscall(task_id);
-  return call && std::ranges::count(kInternalWaitNumbers, call->number) != 0 &&
-         !read_syscall_timeout(task_id, *call);
+  if (!call || std::ranges::count(kInternalWaitNumbers, call->number) == 0 ||
+      read_syscall_timeout(task_id, *call)) {
+    return false;
+  }
+  if (call->number == SYS_futex) return (call->arguments[1] & FUTEX_PRIVATE_FLAG) != 0;
+  const int process_id = read_status_number(task_id, "Tgid");
+  std::set<int> external_descriptors;
+  for (const int descriptor : list_task_descriptors(process_id)) {
+    if (is_event_source(process_id, descriptor) &&
+        !port.is_private_socket(duplicate_task_descriptor(task_id, process_id, descriptor).get())) {
+      external_descriptors.insert(descriptor);
+    }
+  }
+  if (call->number == SYS_read || call->number == SYS_readv)
+    return !external_descriptors.contains(static_cast<int>(call->arguments[0]));
+  return !is_waiting_for_input(task_id, external_descriptors);
 }
 
 }  // namespace
 
-void StallDetector::sample_tasks(const std::set<int>& task_ids,
+void StallDetector::sample_tasks(const std::set<int>& task_ids, PrivatePort& port,
                                  const std::function<bool(int)>& ignores_stop) {
   std::vector<int> process_ids;
   std::ranges::copy_if(task_ids, std::back_inserter(process_ids),
@@ -50,7 +70,8 @@ void StallDetector::sample_tasks(const std::set<int>& task_ids,
   const Duration cpu_time = sum_cpu_times(process_ids);
   if (std::exchange(cpu_time_, cpu_time) != cpu_time) activity_time_ = get_current_time();
   const auto is_task_idle = [&](int task_id) {
-    return read_task_state(task_id) == 'S' && (ignores_stop(task_id) || has_internal_wait(task_id));
+    return read_task_state(task_id) == 'S' &&
+           (ignores_stop(task_id) || has_internal_wait(task_id, port));
   };
   const Duration idle_duration = get_current_time() - activity_time_;
   is_idle_ = idle_duration >= kMinIdleDuration && std::ranges::all_of(task_ids, is_task_idle);

@@ -5,15 +5,17 @@
 #include <set>
 
 #include "common/time.h"
+#include "sandbox/linux/spec/private_port.h"
 
 namespace tocsin {
 
 // Recognises survivors of a crash that will not end by themselves. They are idle while none runs,
-// or waits for a timer or for a lock of another process.
+// or waits for a timer, for a back end or for a lock of another process.
 class StallDetector {
  public:
   // Call it at intervals. The timers of tasks that satisfy ignores_stop are not part of a stop.
-  void sample_tasks(const std::set<int>& task_ids, const std::function<bool(int)>& ignores_stop);
+  void sample_tasks(const std::set<int>& task_ids, PrivatePort& port,
+                    const std::function<bool(int)>& ignores_stop);
   [[nodiscard]] bool is_idle() const { return is_idle_; }
   // They have been idle for long, and have no connection that could wake them.
   [[nodiscard]] bool is_stalled() const { return is_stalled_; }

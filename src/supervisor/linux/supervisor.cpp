@@ -169,10 +169,6 @@ class Supervisor {
 
   void stop_defunct_service() {
     const ServiceProcesses& processes = run_->get_processes();
-    if (deferral_deadline_ && get_current_time() >= *deferral_deadline_) {
-      deferral_deadline_.reset();
-      run_->set_termination_deferred(false);
-    }
     if (processes.needs_termination()) {
       if (must_wait_for_stop_command()) return run_->postpone_termination(kStopCommandPollInterval);
       if (processes.is_ending_by_crash() && has_service_manager() && has_mixed_kill_mode())
@@ -218,13 +214,6 @@ class Supervisor {
     is_restarting_ = false;
     // The service manager has its own timeout.
     run_->begin_termination(signal.is_broadcast);
-    // The signal may be `kill $MAINPID` in ExecStop=, and the manager's own is then still to come.
-    const bool is_deferred = has_service_manager() && !signal.is_broadcast &&
-                             !signal.is_unit_stop &&
-                             read_stop_command_state() != StopCommandState::Absent;
-    run_->set_termination_deferred(is_deferred);
-    if (is_deferred && !deferral_deadline_)
-      deferral_deadline_ = get_current_time() + settings_->stop_timeout;
   }
 
   void stop_service() {
@@ -416,8 +405,7 @@ class Supervisor {
   std::optional<TimePoint> kill_time_;  // Set once the service has been asked to stop.
   std::optional<TimePoint> broadcast_stop_time_;
   std::optional<TimePoint> stop_command_deadline_;
-  TimePoint stop_command_time_;                 // When ExecStop= may last have been running.
-  std::optional<TimePoint> deferral_deadline_;  // For set_termination_deferred.
+  TimePoint stop_command_time_;  // When ExecStop= may last have been running.
   TimePoint relaunch_deadline_;  // Until then the next run's start is exempt from the watchdog.
   std::optional<ServiceEnd> crash_end_;  // Of the previous run, if that crashed.
   std::set<int> forwarded_signals_;      // During this run.
