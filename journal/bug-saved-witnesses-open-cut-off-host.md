@@ -7,4 +7,6 @@
 - **Fix:** A saved committee counts only once another of its witnesses states that it serves: a restart can join a
   handover, but not begin one. If all earlier hosts restart together while the added ones are absent, they stay closed,
   as in 0.4.0: they cannot tell that from a partition.
+- **Retest:** Another model tester found that hosts then reopened 10 to 23 s late if the remaining witness had closed. They
+  now ask it again every 2 s.
 - **Test:** `test_saved_witnesses_do_not_open_a_host_that_starts_alone_with_a_larger_roster`.

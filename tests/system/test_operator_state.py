@@ -116,6 +116,11 @@ def test_roster_that_adds_many_absent_hosts_closes_no_host(create_cluster, tmp_p
     cluster.start([last])
     assert last.get_status()["roster_version"] == 2
     freight.protect_cluster(cluster)
+    # The remaining witness serves only after it has told the restarted ones that it is closed.
+    for host in cluster.hosts[1:]:
+        host.stop(signal.SIGTERM)
+    first.wait_for_status(lambda status: status["lease"]["state"] == "no_quorum")
+    cluster.start(cluster.hosts[1:])
 
 
 def test_saved_witnesses_do_not_open_a_host_that_starts_alone_with_a_larger_roster(create_cluster):

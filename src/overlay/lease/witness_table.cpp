@@ -234,8 +234,10 @@ bool WitnessTable::is_attested(const WitnessEntry& entry) const {
 
 bool WitnessTable::needs_attestation(const WitnessEntry& entry) const {
   if (!context_.is_catching_up) return false;
+  const bool awaits_serving =
+      (entry.committee_mask & kPreviousMask) != 0 && committees_.back().needs_serving_witness;
   return !is_attested(entry) ||
-         (entry.attestation.pending_services != 0 &&
+         ((entry.attestation.pending_services != 0 || awaits_serving) &&
           context_.current_time >= entry.attestation.arrival_time + kAttestationRetryInterval);
 }
 
