@@ -197,6 +197,15 @@ def test_request_through_a_posix_message_queue_passes_screening(start_toy):
     assert run_session(host.port, b"N" + b"n" * 200) == [b"NOTE 200"]
 
 
+def test_variant_is_screened_behind_a_posix_queue_that_no_replica_reads(start_toy):
+    host = start_toy("message_queue.c", "-DPASS_TYPE=notify_other_program")
+    raise_alert(host, b"L" + b"A" * 100)
+    with contextlib.suppress(OSError):
+        run_session(host.port, *[b"Lbox"] * 3, b"M" + b"B" * 200)
+    wait_until(lambda: host.read_events("input_blocked") + host.read_events("filter_bypassed"))
+    assert host.read_events("filter_bypassed") == []
+
+
 def test_reloading_a_plugin_maps_no_further_trampolines(start_toy, tmp_path):
     plugin_path = compile_toy("plugin.c", tmp_path, "-shared -fPIC").rename(tmp_path / "label.so")
     host = start_toy("plugin_host.c", f'-DPLUGIN_PATH="{plugin_path}"')

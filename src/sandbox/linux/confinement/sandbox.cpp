@@ -1,5 +1,6 @@
 #include "sandbox/linux/confinement/sandbox.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
@@ -9,6 +10,8 @@
 #include "platform/clock.h"
 #include "platform/linux/io/open_file.h"
 #include "platform/linux/network/replica_network.h"
+#include "platform/linux/process/process_control.h"
+#include "platform/linux/process/ptrace_step.h"
 #include "platform/linux/process/watchpoints.h"
 #include "platform/local_socket.h"
 #include "sandbox/linux/confinement/sandbox_launcher.h"
@@ -250,10 +253,27 @@ void Sandbox::handle_startup_event(const TaskEvent& event) {
 void Sandbox::observe_syscall(int task_id, const Registers& registers) {
   replica_.has_signal_descriptor |=
       registers.orig_rax == SYS_signalfd || registers.orig_rax == SYS_signalfd4;
-  has_posix_queue_ |= registers.orig_rax == SYS_mq_open;
+  observe_queue_syscall(task_id, registers);
   emulate_file_syscall(task_id, registers);
   if (context_.spec.user_id == 0)
     emulate_credential_syscall(task_id, registers, tasks_.get_credentials(task_id));
+}
+
+// A queue that no other task can read has its reader outside the service. Once it is full, messages
+// are discarded, or the replica would block for ever.
+void Sandbox::observe_queue_syscall(int task_id, const Registers& registers) {
+  if (registers.orig_rax == SYS_mq_open) {
+    has_posix_queue_ = true;
+    replica_.reads_posix_queue |= (registers.rsi & O_ACCMODE) != O_WRONLY;
+  }
+  const auto& tasks = tasks_.get_tasks();
+  if (registers.orig_rax != SYS_mq_timedsend || (replica_.reads_posix_queue && tasks.size() > 1))
+    return;
+  const FileDescriptor queue = duplicate_task_descriptor(task_id, tasks.at(task_id).process_id,
+                                                         static_cast<int>(registers.rdi));
+  pollfd entry{queue.get(), POLLOUT, 0};
+  poll_descriptors({&entry, 1}, Duration::zero());
+  if (queue.is_valid() && entry.revents == 0) skip_syscall(task_id, registers, 0);
 }
 
 void Sandbox::observe_startup_syscall(int task_id) {

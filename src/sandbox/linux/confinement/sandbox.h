@@ -116,6 +116,7 @@ class Sandbox {
     std::vector<TimedWait> waits;
     std::set<int> frozen_ids;
     bool has_signal_descriptor = false;
+    bool reads_posix_queue = false;
     std::unique_ptr<Checkpoint> checkpoint;
     BlockedTaskScanner scanner;
   };
@@ -125,6 +126,7 @@ class Sandbox {
   [[nodiscard]] Result<> advance_startup();
   void handle_startup_event(const TaskEvent& event);
   void observe_startup_syscall(int task_id);
+  void observe_queue_syscall(int task_id, const Registers& registers);
   [[nodiscard]] Result<> check_startup();
   [[nodiscard]] Error describe_startup_failure(const std::string& reason) const;
 

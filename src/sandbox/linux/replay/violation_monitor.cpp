@@ -109,7 +109,7 @@ std::optional<ReplayOutcome> ViolationMonitor::observe_syscall(int task_id) {
     read_helper_input(task_id, task.process_id, *registers, *call);
     const std::string text = fmt::format("{}", fmt::join(call->environment, "\n"));
     total_environment_bytes_ += text.size() + call->environment.size() * sizeof(std::string);
-    if (total_environment_bytes_ > kMaxTotalExecBytes)
+    if (total_environment_bytes_ > kMaxTotalEnvironmentBytes)
       call->environment = std::vector{std::to_string(std::hash<std::string>()(text))};
   }
   if (call->is_skipped) skip_program(task_id, *registers);

@@ -16,6 +16,7 @@ class ViolationMonitor {
  public:
   static constexpr std::size_t kMaxExecCallCount = 4096;
   static constexpr std::size_t kMaxTotalExecBytes = std::size_t{16} << 20;
+  static constexpr std::size_t kMaxTotalEnvironmentBytes = std::size_t{1} << 20;
 
   // OutcomeOnly omits the call stacks of exec calls and the memory inspection of crashes.
   enum class Detail : std::uint8_t { Full, OutcomeOnly };
