@@ -184,6 +184,15 @@ sleep 600; exit"""
     assert backend.read_log()[:3] == service.read_log()[:3] == CLEAN_RESTART[:3]
 
 
+def test_second_daemon_outlives_the_save_of_a_server_whose_wrapper_withholds_sigterm(service):
+    script = 'trap : TERM; "$1" "$2" 0 "$4" & "$@" & sleep 600; wait; exit'
+    service.start_with_agent(script=script, stop_timeout="5s")
+    service.wait_for_start(2)
+    service.host.run("service", "restart", "store")
+    service.wait_for_start(4)
+    assert service.read_log()[2:6] == [SIGTERM, "saved"] * 2
+
+
 def test_stop_ends_although_the_wrapper_starts_its_server_again(service):
     script = 'trap \'kill $!\' TERM; for _ in $(seq 100); do "$@" & wait $!; wait $!; done'
     service.start_with_agent(script=script, stop_timeout="3s")

@@ -23,8 +23,8 @@ import ctypes, os, pathlib, signal, socket, sys, time
 main_pid = os.getpid()
 records = []
 
-def serve_clients(add_record):
-    listener = socket.create_server(("127.0.0.1", 7000))
+def serve_clients(add_record, listener=None):
+    listener = listener or socket.create_server(("127.0.0.1", 7000))
     while True:
         with listener.accept()[0] as client:
             if (record := client.recv(64)) != b"ping":
@@ -114,8 +114,9 @@ def run_query():
     backend = socket.create_connection(("127.0.0.1", 7001))
     {wait_call}
 
+listener = socket.create_server(("127.0.0.1", 7000))
 if os.fork() == 0:
-    serve_clients(lambda record: record == b"query" and run_query())
+    serve_clients(lambda record: record == b"query" and run_query(), listener)
 os.wait()
 """
 SHUTDOWN_SOURCE = """
@@ -227,7 +228,7 @@ def test_writer_that_ignores_sigterm_saves_after_a_long_sleep(host):
 
 def test_worker_saves_if_the_stop_script_waits_for_the_main_process(host):
     host.write_file("/opt/stop.sh", "kill $MAINPID; while kill -0 $MAINPID; do sleep 0.1; done")
-    source = INTERRUPTED_SOURCE.replace("SIGINT", "SIGTERM")
+    source = FLUSHED_SOURCE.replace("SIGUSR1", "SIGTERM")
     adopt_store(host, source, "TimeoutStopSec=20\nExecStop=/bin/sh /opt/stop.sh")
     host.run_shell("systemctl stop store")
     assert read_state_file(host) == "parcel"
@@ -237,7 +238,7 @@ def test_worker_saves_if_the_stop_script_waits_for_the_main_process(host):
 def test_undo_finishes_in_a_process_of_the_unit(host):
     source = 'serve_clients(lambda record: record == b"undo" and os.system("sh /opt/undo.sh &"))'
     host.write_file("/opt/undo.sh", "tocsin service adopt store --undo")
-    main_pid = adopt_store(host, source, "User=root\nTimeoutStopSec=5")
+    main_pid = adopt_store(host, source, "User=root\nKillMode=process\nTimeoutStopSec=5")
     send_request(host, "undo")
     wait_until(lambda: send_request(host, "ping") not in ("", main_pid))
     assert "adopt store" not in host.config_path.read_text()
@@ -261,6 +262,13 @@ def test_stop_command_reaches_the_service_during_an_undo(host):
     host.run("service", "adopt", "store", "--undo")
     assert read_state_file(host) == "parcel"
     assert host.run_shell("systemctl is-active store app").stdout.split() == ["active"] * 2
+
+
+def test_refused_undo_stops_nothing(host):
+    main_pid = adopt_store(host, SHUTDOWN_SOURCE)
+    host.add_service(name="other", listen="127.0.0.1:7001", command=["/opt/missing", "{port}"])
+    assert host.run("service", "adopt", "store", "--undo", check=False).returncode != 0
+    assert send_request(host, "ping") == main_pid
 
 
 def test_undo_without_the_agent_stops_nothing(host):
@@ -296,8 +304,9 @@ def test_apache_workers_do_not_delay_the_restart_until_stop_timeout(host, states
     wait_until(fetch_page)
 
 
-def test_mixed_kill_mode_kills_a_busy_worker_after_a_crash(host):
+@pytest.mark.parametrize("signal_name", ["SEGV", "KILL"])
+def test_mixed_kill_mode_kills_a_busy_worker_after_a_crash(host, signal_name):
     main_pid = adopt_store(host, BUSY_SOURCE, "KillMode=mixed")
     host.run_shell("""sed -i '/^name = "store"/a stop_timeout = "600s"' /etc/tocsin/*.toml""")
     host.run("config", "reload")
-    kill_and_wait_for_restart(host, main_pid, "SEGV")
+    kill_and_wait_for_restart(host, main_pid, signal_name)

@@ -156,13 +156,15 @@ Result<> undo_adoption(const std::string& unit_name, const AdoptionContext& cont
                       context.config_path.native(), unit_name);
   }
   TOCSIN_RETURN_IF_ERROR(remainder);
-  TOCSIN_RETURN_IF_ERROR(context.check_agent());  // Without it the unit could not start again.
+  // If the agent is away or may refuse the change, nothing stops before it has accepted that.
+  const bool stops_first = context.reload_agent() && !is_supervised_by_unit(unit_name);
   TOCSIN_ASSIGN_OR_RETURN(dependent_units, list_dependent_units(unit_name));
   ignore_stop_signals();
   // ExecStop= may need the guard's listener to reach the service. The stop fails for a deleted
   // unit.
-  if (!is_supervised_by_unit(unit_name)) std::ignore = run_systemctl({"stop", "--", unit_name});
+  if (stops_first) std::ignore = run_systemctl({"stop", "--", unit_name});
   Result<> removed = remove_settings(unit_name, context, text, original_text);
+  if (!removed && !stops_first) return removed;
   Result<> started = restart_unit(unit_name).and_then([&] { return start_units(dependent_units); });
   return removed ? started : removed;
 }

@@ -10,7 +10,6 @@ namespace tocsin {
 
 struct AdoptionContext {
   Path config_path;
-  std::function<Result<>()> check_agent;  // Succeeds if the agent answers.
   std::function<Result<>()> reload_agent;
   std::function<Result<>(const std::string& service_name)> wait_until_running;
 };

@@ -78,12 +78,12 @@ void print_plan(const AdoptOptions& options, const AdoptionPlan& plan) {
 
 Result<> adopt_unit(const AdoptOptions& options) {
   TOCSIN_ASSIGN_OR_RETURN(unit_name, resolve_unit_name(options.unit_name));
-  const auto send_command = [&](const char* command) {
-    return query_agent(options, {{"command", command}}).map([](const nlohmann::json&) {});
-  };
   const AdoptionContext context{
-      std::filesystem::absolute(options.config_path), std::bind_front(send_command, "status"),
-      std::bind_front(send_command, "reload"), std::bind_front(wait_until_running, options)};
+      std::filesystem::absolute(options.config_path),
+      [&] {
+        return query_agent(options, {{"command", "reload"}}).map([](const nlohmann::json&) {});
+      },
+      std::bind_front(wait_until_running, options)};
   if (options.should_undo) {
     TOCSIN_RETURN_IF_ERROR(undo_adoption(unit_name, context));
     return print_report(

@@ -76,6 +76,9 @@ std::optional<ProcessEnd> ServiceProcesses::observe_termination(const TaskEvent&
   connection_heir_ids_.erase(event.task_id);
   ignoring_ids_.erase(event.task_id);
   receiver_ids_.erase(event.task_id);
+  if (overdue_ids_.erase(event.task_id) != 0 && is_server) {
+    for (const int process_id : overdue_ids_) terminate_process(process_id);
+  }
   if (is_server) {
     has_server_crashed_ = end.has_crashed;
     server_id_ = get_exit_status(event) == 0 && !is_terminating_ ? find_successor() : 0;
@@ -287,7 +290,7 @@ bool ServiceProcesses::terminate_unsignalled_server() {
                                   !read_task_link(task_id, "fd/0").starts_with("pipe:");
     if (task_id == server_id_ || is_other_command) overdue_ids_.insert(task_id);
   }
-  for (const int process_id : overdue_ids_) terminate_process(process_id);
+  terminate_process(server_id_);  // The others follow at its end, since it may flush into them.
   return true;
 }
 

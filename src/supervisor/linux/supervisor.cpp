@@ -171,7 +171,9 @@ class Supervisor {
     const ServiceProcesses& processes = run_->get_processes();
     if (processes.needs_termination()) {
       if (must_wait_for_stop_command()) return run_->postpone_termination(kStopCommandPollInterval);
-      if (processes.is_ending_by_crash() && has_service_manager() && has_mixed_kill_mode())
+      const bool was_killed = processes.get_main_end().value().event.kind == TaskEventKind::Killed;
+      if ((processes.is_ending_by_crash() || was_killed) && has_service_manager() &&
+          has_mixed_kill_mode())
         return run_->abandon_processes();
       // With KillSignal=SIGINT or SIGQUIT the other processes are stopping already.
       if (broadcast_stop_time_ &&
