@@ -37,3 +37,23 @@ A model that wrote none of the changes did this review. It read every line chang
 | Roster keys in `test_limits.py` | One had small order; the sizes are unchanged |
 | Two sentences of `docs/guarantees.md` | Both were exceptions, so the promises are stronger. `late_service_catches_up_while_the_other_serves` and `screens_a_backlog_that_the_gate_has_released` test them |
 | Other changes | New signatures, options of fixtures and argument parsing |
+
+## Changes after 415bf42
+
+Another model that wrote none of them read the same paths and `sim`, up to fc6b3d9. No seed was removed.
+
+| Weaker | Result |
+|---|---|
+| 9ce82c5 removed the `for(;;)` case of `test_patch_that_stalls_an_old_alert_does_not_keep_the_service_closed`, and gave no reason | **It hid an [open bug](bug-stalled-alert-closes-service.md):** as it was, the case fails in 2 of 48 loaded runs. It is back as two cases that fix which limit comes first. One passed 24 of 24 runs, and the other is an expected failure |
+| The same commit removed the bound of 5 checks | That bound was a race, since the count settles at up to 7. The test now requires fewer than the 16 of a retried check |
+| `test_job_of_another_user_does_not_delay_a_stop` and the `main-pid` case of `test_stop_script_flushes_a_writer_after_the_main_process_has_ended` became expected failures | **Not restored:** each fix lost data and was undone. Neither test is in 0.4.0 |
+| The message queue test sends the exploit's padding instead of other bytes | It sends both |
+| `docs/guarantees.md` leaves three violations to the README, which omitted that benign input can be shed | That sentence is restored |
+
+| As strict, or stricter | Reason |
+|---|---|
+| `muted_honest_count` includes throttled hosts | This completes the restoration above. One opening test, whose host refutes true alerts, keeps the old meaning |
+| Samba's adoption and RPC tests; heap offsets; the client that arrives with a signal; the password that needs letters | A retry or an expected failure is gone, or an assertion is added. A new password case, `scheme-word`, fails |
+| `load_common.py` lets clients share the host's cores | Only expected failures use it. On four cores they may fail for lack of CPU alone |
+| `docs/deployment.md`: small fleets may remove two keys | The threshold is that of 0.4.0, whose manual promised more than its code did. The text is narrower, and the behaviour the same |
+| `docs/outbreak.md`: a directive needs 8 digits | Likewise. 0.4.0 refused a shorter prefix, and its help and a unit test said so |

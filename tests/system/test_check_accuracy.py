@@ -189,6 +189,7 @@ def test_input_filter_pins_bytes_that_pass_through_the_kernel(start_toy, channel
     raise_alert(host, b"L" + b"A" * 100)
     wait_until(lambda: host.read_events("filter_replaced"))
     assert run_session(host.port, b"N" + b"A" * 100) == [b"NOTE 100"]
+    assert run_session(host.port, b"N" + b"n" * 100) == [b"NOTE 100"]
 
 
 def test_request_through_a_posix_message_queue_passes_screening(start_toy):

@@ -421,7 +421,21 @@ def test_program_that_the_service_looks_up_first_is_proved(start_toy, condition)
     assert send_trigger(receiver, PROGRAM.replace(b"nproc", b"whoami")) != [b"EXIT 0"]
 
 
-def test_patch_that_stalls_an_old_alert_does_not_keep_the_service_closed(start_hosts, tmp_path):
+IS_RETRIED = pytest.mark.xfail(raises=TimeoutError, reason="see Known issues in README.md")
+
+
+# With the default limits, the machine's load decides which of them a loop reaches first.
+@pytest.mark.parametrize(
+    "delay, cpu_limit",
+    [
+        pytest.param("sleep(60)", "1s", id="sleep"),
+        pytest.param("for(;;)", "100ms", id="loop-until-cpu-limit"),
+        pytest.param("for(;;)", "10s", id="loop-until-timeout", marks=IS_RETRIED),
+    ],
+)
+def test_patch_that_stalls_an_old_alert_does_not_keep_the_service_closed(
+    start_hosts, tmp_path, delay, cpu_limit
+):
     (tmp_path / "patched").mkdir()
     source_name = str(SOURCE_DIRECTORY / "tarpit.c")
     program_path = compile_toy(source_name, tmp_path, "")
@@ -430,10 +444,12 @@ def test_patch_that_stalls_an_old_alert_does_not_keep_the_service_closed(start_h
     send_trigger(origin, b"A" * 80)
     wait_for_coverage(host)
     host.stop(signal.SIGTERM)
-    compile_toy(source_name, tmp_path / "patched", "-DDELAY=sleep(60)")
+    compile_toy(source_name, tmp_path / "patched", f"-DDELAY={delay}")
+    host.append_config(f'replica.replay_cpu_limit = "{cpu_limit}"\n')
     host.start()
     host.wait_until_serving()
     # Unlike a timeout, which the overlay tries 16 times, a limit is not retried.
+    assert host.get_service_status()["inconclusive_check_count"] < 16
     assert "a limit of the replica" in submit_alert(host, b"A" * 80, BUFFER_OVERFLOW)
     assert run_session(host.port, b"box") == [b"OK"]
 
