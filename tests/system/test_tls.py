@@ -108,6 +108,31 @@ def test_negotiation_resets_no_connection_to_the_service(create_cluster, trusts_
         assert not host.read_events("service_stopped")
 
 
+def test_stalled_handshake_releases_a_serial_service_and_can_still_complete(create_cluster):
+    (host,) = cluster = create_cluster(1)
+    add_tls_service(host, "sigpipe")
+    cluster.start()
+    context = ssl.create_default_context(cafile=host.directory / "tls/certificate.pem")
+    context.set_alpn_protocols(["h2"])
+    input_buffer, output_buffer = ssl.MemoryBIO(), ssl.MemoryBIO()
+    stream = context.wrap_bio(input_buffer, output_buffer, server_hostname="depot.test")
+    with socket.create_connection(("127.0.0.1", host.port), 30) as connection:
+
+        def read_record():
+            with contextlib.suppress(ssl.SSLWantReadError):
+                return stream.read()
+            connection.sendall(output_buffer.read())
+            input_buffer.write(connection.recv(65536))
+            return None
+
+        assert read_record() is None  # Sends only the ClientHello.
+        assert send_command(host, b"request", protocols=["h2"]) == b"depot.test h2"
+        assert wait_until(read_record) == b"hello\n"
+        stream.write(b"request\n")
+        assert wait_until(read_record) == b"depot.test h2\n"
+        assert not host.read_events("service_stopped")
+
+
 def test_handshake_waits_for_a_late_service_like_other_input(create_cluster):
     (host,) = cluster = create_cluster(1)
     add_tls_service(host, "late")

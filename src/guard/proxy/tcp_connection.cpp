@@ -112,6 +112,11 @@ bool TcpConnection::accept_client_stream() {
     continue_negotiation(*offer);
     return false;
   }
+  if (is_closing_unused_backend_) {
+    if (!close_unused_backend()) return false;
+    is_closing_unused_backend_ = false;
+    resume_timer_.cancel();  // establish_backend would treat it as a retry delay.
+  }
   client_.flush();
   client_.continue_handshake(get_buffer());
   if (!client_.is_in_handshake() && client_.get_tls()->is_established()) {
@@ -656,6 +661,9 @@ void TcpConnection::run_idle_action() {
     if (is_shed_ || !service_.screening.is_at_request_boundary(inspector_.get_session()))
       backend_.break_connection(is_shed_);
     backend_.end_output();
+  } else if (action == IdleAction::CloseUnusedBackend) {
+    is_closing_unused_backend_ = true;
+    idle_timer_.start(kHandshakeTimeout - kUnusedBackendTimeout);
   } else if (action == IdleAction::Connect) {
     phase_ = Phase::Connecting;
   } else if (action == IdleAction::FlushPartialFrame) {

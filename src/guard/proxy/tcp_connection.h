@@ -55,6 +55,8 @@ class TcpConnection final : public ClientSession {
 
  private:
   static constexpr Duration kHandshakeTimeout = std::chrono::seconds(60);
+  // Limits how long a client's handshake occupies the service, whose own handshake is complete.
+  static constexpr Duration kUnusedBackendTimeout = std::chrono::seconds(1);
 
   enum class Phase : std::uint8_t {
     ProxyHeader,
@@ -66,6 +68,7 @@ class TcpConnection final : public ClientSession {
   };
   enum class IdleAction : std::uint8_t {
     None,
+    CloseUnusedBackend,
     Connect,
     FlushPartialFrame,
     EndInput,
@@ -148,7 +151,8 @@ class TcpConnection final : public ClientSession {
   std::uint8_t reconnect_count_ = 0;
   std::uint8_t reply_count_ = 0;  // Wraps around.
   bool is_http1_refused_ = false;
-  bool is_offer_reduced_ = false;  // The service has been offered HTTP/1.1 alone.
+  bool is_offer_reduced_ = false;           // The service has been offered HTTP/1.1 alone.
+  bool is_closing_unused_backend_ = false;  // The client's handshake pauses meanwhile.
   bool has_exchanged_data_ = false;
   bool has_relayed_output_ = false;
   bool has_inspected_end_ = false;

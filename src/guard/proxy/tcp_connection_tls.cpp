@@ -20,7 +20,8 @@ void TcpConnection::continue_negotiation(const tls::ProtocolOffer& offer) {
   if (!protocol) return idle_timer_.cancel();
   connect_entry_.leave_queue();
   client_.select_protocol(std::move(*protocol));
-  idle_timer_.start(kHandshakeTimeout);
+  if (backend_.is_open()) idle_action_ = IdleAction::CloseUnusedBackend;
+  idle_timer_.start(backend_.is_open() ? kUnusedBackendTimeout : kHandshakeTimeout);
   resume_timer_.start();
 }
 
