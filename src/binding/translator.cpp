@@ -70,22 +70,27 @@ void Translator::record_issued_number(ByteView live_value, ByteView value) {
   if (issued_numbers_.size() > kMaxIssuedNumberCount) issued_numbers_.pop_front();
 }
 
+bool Translator::is_issued(std::uint64_t number) const {
+  return std::ranges::find(issued_numbers_, number) != issued_numbers_.end();
+}
+
 // As a quantity the result should act like the replica's value, and as a handle be invalid. A large
 // quantity is the likelier cause of a failure, so it changes least. Handles just above a small one
 // are often valid too, and so is any that the replica has issued.
-Bytes Translator::shift_value(ByteView live_value, Bytes value, bool keeps_alignment) const {
+Bytes Translator::shift_value(ByteView live_value, Bytes value, const Guesses& guesses) const {
   const std::optional<NumberPair> numbers = parse_numbers(live_value, value);
   if (!numbers) return value;
   const auto [live_number, number, byte_offset] = *numbers;
-  const std::uint64_t step = keeps_alignment ? numbers->get_alignment() : 1;
+  const std::uint64_t step = guesses.keeps_alignment ? numbers->get_alignment() : 1;
   std::uint64_t result = number > live_number
                              ? number - step
                              : number + ((live_number - number) / step + 1) / 2 * step;
-  const auto is_issued = [this](std::uint64_t candidate) {
-    return std::ranges::find(issued_numbers_, candidate) != issued_numbers_.end();
-  };
-  if (is_issued(result) || (keeps_alignment && result == live_number)) {
-    std::uint64_t unused = std::max(result, number) + step;
+  if (is_issued(result) || (guesses.keeps_alignment && result == live_number)) {
+    // A service may refuse a quantity above `number`, so those down to live_number come first.
+    std::uint64_t unused = result;
+    while (unused > live_number && is_issued(unused)) unused -= step;
+    if (unused <= live_number || !guesses.is_replica_fresh)
+      unused = std::max(result, number) + step;
     while (is_issued(unused)) unused += step;
     if (!byte_offset || unused <= UINT8_MAX) result = unused;
   }
@@ -128,11 +133,16 @@ std::optional<Bytes> Translator::translate_request(const Scope& scope, ByteView 
     }
     guesses->applied |= guess;
     const ByteView live_value = match.range.slice(request);
-    if (guess != 0 &&
-        parse_numbers(live_value, match.replica_value).value_or(NumberPair()).get_alignment() > 1)
-      guesses->aligned |= guess;
+    if (guess != 0) {
+      const NumberPair numbers =
+          parse_numbers(live_value, match.replica_value).value_or(NumberPair());
+      if (numbers.get_alignment() > 1) guesses->aligned |= guess;
+      if (numbers.replica > numbers.live &&
+          (is_issued(numbers.replica - 1) || is_issued(numbers.replica - numbers.get_alignment())))
+        guesses->adjacent |= guess;
+    }
     if ((guess & guesses->shifted) != 0)
-      match.replica_value = shift_value(live_value, match.replica_value, guesses->keeps_alignment);
+      match.replica_value = shift_value(live_value, match.replica_value, *guesses);
     substitutions.push_back({match.range, std::move(match.replica_value)});
   }
   // Positions that always occur together can get different scores only if they take turns.

@@ -43,7 +43,8 @@ class Translator {
   };
 
   void record_issued_number(ByteView live_value, ByteView value);
-  [[nodiscard]] Bytes shift_value(ByteView live_value, Bytes value, bool keeps_alignment) const;
+  [[nodiscard]] bool is_issued(std::uint64_t number) const;
+  [[nodiscard]] Bytes shift_value(ByteView live_value, Bytes value, const Guesses& guesses) const;
 
   ValueIndex index_;
   std::deque<std::uint64_t> issued_numbers_;        // The latest short values of the replica.

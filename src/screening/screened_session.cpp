@@ -179,6 +179,7 @@ bool ScreenedSession::send_inputs(Connection& connection) {
     connection.guesses.literal = request.literal_guesses();
     connection.guesses.shifted = request.shifted_guesses();
     connection.guesses.keeps_alignment = request.keeps_alignment();
+    connection.guesses.is_replica_fresh = request_step_count_ == context_.replica_step_count;
   }
   do {
     const ByteView input = connection.authentication_skipper.filter_message(
@@ -310,6 +311,7 @@ void ScreenedSession::finish_request() {
     if (const Connection* connection = find_connection(0)) {
       result_.set_applied_guesses(connection->guesses.applied);
       result_.set_aligned_guesses(connection->guesses.aligned);
+      result_.set_adjacent_guesses(connection->guesses.adjacent);
     }
     result_.set_is_first_run(request_step_count_ == context_.replica_step_count &&
                              !context_.replica->has_skipped_program());

@@ -46,6 +46,20 @@ TEST(Translator, stored_data_cannot_turn_a_short_value_into_a_long_one) {
   EXPECT_EQ(translator.translate_request({2, 2}, "PUT container1\n"), std::nullopt);
 }
 
+TEST(Translator, shifts_towards_the_live_number_past_issued_numbers) {
+  const auto shift_request = [](int live_stock, bool is_replica_fresh = true) {
+    Translator translator;
+    translator.add_replies({1, 1}, fmt::format("STOCK {}\n", live_stock - 1), "STOCK 50000\n");
+    translator.add_replies({1, 1}, fmt::format("STOCK {}\n", live_stock), "STOCK 50001\n");
+    Guesses guesses{.shifted = kNumberGuesses, .is_replica_fresh = is_replica_fresh};
+    return translator.translate_request({1, 1}, fmt::format("PRINT {}\n", live_stock), &guesses);
+  };
+  EXPECT_EQ(shift_request(499), "PRINT 49999\n");
+  EXPECT_EQ(shift_request(499, /*is_replica_fresh=*/false), "PRINT 50002\n");
+  // No unissued number lies between 49999 and 50001.
+  EXPECT_EQ(shift_request(49999), "PRINT 50002\n");
+}
+
 TEST(Translator, learns_which_small_numbers_are_handles) {
   Translator translator;
   int divergence_count = 0;

@@ -124,6 +124,18 @@ def test_quantities_are_screened_as_the_client_sent_them(create_cluster):
     assert_blocked_count(host, 0)
 
 
+def test_quantity_is_served_if_an_earlier_reply_held_its_predecessor(create_cluster):
+    origin, host = start_hosts(create_cluster, host_count=2)
+    send_request(connect(host, "127.0.3.1"), "/stock", used=4502)
+    protect_host(origin)
+    host.wait_for_filter_count()
+    connection = connect(host, "127.0.2.1")
+    assert json.loads(send_request(connection, "/stock")) == {"stock": 498}
+    assert json.loads(send_request(connection, "/stock", used=-1)) == {"stock": 499}
+    assert send_request(connection, "/print-stock", length=499)
+    assert_blocked_count(host, 0)
+
+
 def test_variant_is_blocked_if_its_session_has_consecutive_handles(create_cluster):
     origin, host = start_hosts(create_cluster, host_count=2)
     for _ in range(10):

@@ -25,6 +25,13 @@ GuessSet GuessTrials::take_literal_guesses() {
   return 0;
 }
 
+bool GuessTrials::reset_probes(GuessSet guesses) {
+  guesses &= ~reset_guesses_;
+  reset_guesses_ |= guesses;
+  probed_ &= ~guesses;
+  return guesses != 0;
+}
+
 bool GuessTrials::start_probes(GuessSet applied, GuessSet aligned) {
   unprobed_ = applied & binding::kNumberGuesses & ~probed_;
   unprobed_aligned_ = unprobed_ & aligned;

@@ -16,6 +16,9 @@ class GuessTrials {
   // Returns the guesses to omit in the next run, or 0 if no run is left.
   [[nodiscard]] binding::GuessSet take_literal_guesses();
 
+  // Lets start_probes select each of `guesses` once more. Returns false if all have had that
+  // repeat.
+  [[nodiscard]] bool reset_probes(binding::GuessSet guesses);
   // Call it after a failed run. Returns whether that run must be repeated with a shifted number.
   [[nodiscard]] bool start_probes(binding::GuessSet applied, binding::GuessSet aligned);
   // Call it with the result of each such run. The original run is repeated after the last one.
@@ -30,6 +33,7 @@ class GuessTrials {
   binding::GuessSet applied_ = 0;
   binding::GuessSet quantities_ = 0;
   binding::GuessSet probed_ = 0;  // Includes unprobed_.
+  binding::GuessSet reset_guesses_ = 0;
   binding::GuessSet unprobed_ = 0;
   binding::GuessSet unprobed_aligned_ = 0;
   std::vector<binding::GuessSet> tried_literal_sets_;

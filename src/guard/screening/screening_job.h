@@ -34,7 +34,8 @@ struct IsolationScope {
   bool has_recent_sessions = false;  // The client's latest other sessions.
   bool has_end_of_input = false;
   binding::GuessSet literal_guesses = 0;
-  bool needs_fresh_replica = false;  // A reused one has not opened the session's reply port.
+  // A reused one has not opened the session's reply port, or cannot probe an adjacent guess.
+  bool needs_fresh_replica = false;
 };
 
 // One input on its way through screening.

@@ -85,7 +85,13 @@ bool ScreeningPipeline::probe_guesses(ScreeningJob& job, const RunResult& result
   const bool is_failure =
       result.outcome() == screening_wire::HIT || result.outcome() == screening_wire::CRASH;
   if (job.stage == ScreeningStage::Shared) return false;
-  if (job.guess_trials.get_shifted_guess() != 0) {
+  const bool is_probe = job.guess_trials.get_shifted_guess() != 0;
+  const bool is_fresh = job.stage == ScreeningStage::Confirmation || result.is_first_run();
+  // Only a fresh replica can be probed below the numbers that it has issued.
+  if (is_failure && is_fresh && !is_probe &&
+      job.guess_trials.reset_probes(result.adjacent_guesses()))
+    job.scope.needs_fresh_replica = true;
+  if (is_probe) {
     // A service that closes the connection has refused the number, even if later input fails.
     job.guess_trials.finish_probe(is_failure && !result.is_reopened());
   } else if (job.stage == ScreeningStage::Literal && !job.scope.has_history && is_failure) {

@@ -35,6 +35,7 @@ const routes = {
   "/use-wide": (body) =>
     body.handle > 100000 && body.handle <= 100000 + lastHandle ? encodeBarcode(body.text) : null,
   "/print-hundreds": (body) => body.length % 100 == 0 ? routes["/print"](body) : null,
+  "/print-stock": (body) => body.length <= stock ? routes["/print"](body) : null,
   "/stock": (body) => `{"stock": ${stock -= body.used || 0}}`,
   "/print": (body) => encodeBarcode("B".repeat(body.length / 10)),
   "/handle-print": (body) => body.handle == lastHandle ? routes["/print"](body) : null,
