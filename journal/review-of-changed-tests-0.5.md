@@ -40,13 +40,14 @@ A model that wrote none of the changes did this review. It read every line chang
 
 ## Changes after 415bf42
 
-Another model that wrote none of them read the same paths and `sim`, up to fc6b3d9. No seed was removed.
+Another model that wrote none of them read the same paths and `sim`, up to 47bf1ec. No seed was removed.
 
 | Weaker | Result |
 |---|---|
 | 9ce82c5 removed the `for(;;)` case of `test_patch_that_stalls_an_old_alert_does_not_keep_the_service_closed`, and gave no reason | **It hid an [open bug](bug-stalled-alert-closes-service.md):** as it was, the case fails in 2 of 48 loaded runs. It is back as two cases that fix which limit comes first. One passed 24 of 24 runs, and the other is an expected failure |
 | The same commit removed the bound of 5 checks | That bound was a race, since the count settles at up to 7. The test now requires fewer than the 16 of a retried check |
 | `test_job_of_another_user_does_not_delay_a_stop` and the `main-pid` case of `test_stop_script_flushes_a_writer_after_the_main_process_has_ended` became expected failures | **Not restored:** each fix lost data and was undone. Neither test is in 0.4.0 |
+| fc6b3d9 replaced the workloads of three tests in `test_unit_writes.py` | Two now run both, and passed 12 of 12 runs. The third only binds before its fork, and its old form passes too |
 | The message queue test sends the exploit's padding instead of other bytes | It sends both |
 | `docs/guarantees.md` leaves three violations to the README, which omitted that benign input can be shed | That sentence is restored |
 

@@ -226,19 +226,21 @@ def test_writer_that_ignores_sigterm_saves_after_a_long_sleep(host):
     assert read_state_file(host) == "parcel"
 
 
-def test_worker_saves_if_the_stop_script_waits_for_the_main_process(host):
+@pytest.mark.parametrize("source", [FLUSHED_SOURCE, INTERRUPTED_SOURCE], ids=["writer", "listener"])
+def test_worker_saves_if_the_stop_script_waits_for_the_main_process(host, source):
     host.write_file("/opt/stop.sh", "kill $MAINPID; while kill -0 $MAINPID; do sleep 0.1; done")
-    source = FLUSHED_SOURCE.replace("SIGUSR1", "SIGTERM")
+    source = source.replace("SIGUSR1", "SIGTERM").replace("SIGINT", "SIGTERM")
     adopt_store(host, source, "TimeoutStopSec=20\nExecStop=/bin/sh /opt/stop.sh")
     host.run_shell("systemctl stop store")
     assert read_state_file(host) == "parcel"
     assert "timeout" not in host.run_shell("systemctl show -P Result store").stdout
 
 
-def test_undo_finishes_in_a_process_of_the_unit(host):
+@pytest.mark.parametrize("kill_mode", ["process", "control-group"])
+def test_undo_finishes_in_a_process_of_the_unit(host, kill_mode):
     source = 'serve_clients(lambda record: record == b"undo" and os.system("sh /opt/undo.sh &"))'
     host.write_file("/opt/undo.sh", "tocsin service adopt store --undo")
-    main_pid = adopt_store(host, source, "User=root\nKillMode=process\nTimeoutStopSec=5")
+    main_pid = adopt_store(host, source, f"User=root\nKillMode={kill_mode}\nTimeoutStopSec=5")
     send_request(host, "undo")
     wait_until(lambda: send_request(host, "ping") not in ("", main_pid))
     assert "adopt store" not in host.config_path.read_text()
