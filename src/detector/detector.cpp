@@ -52,6 +52,7 @@ struct Analysis {
   std::size_t event_count = 1;
   std::vector<Bytes> exec_signatures;
   std::size_t retry_count = 0;
+  bool is_reply_final = false;  // As in AnalysisRequest.
 };
 
 // Crashes for which no native run has shown a violation, while their most likely sessions are
@@ -218,28 +219,33 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
     pending_events_.program_names.insert(name);
   }
 
-  void raise_alert(const Bug& bug, const ObservedSession& session, DetectionSource source) {
+  void raise_alert(const Bug& bug, const ObservedSession& session, DetectionSource source,
+                   bool has_reply_timed_out = false) {
     if (std::ranges::count(bugs_in_analysis_, bug) > 0) return;
     bugs_in_analysis_.push_back(bug);
-    run_analysis(
-        {list_candidates(std::make_shared<ObservedSession>(session)), source,
-         /*traces_harmless_runs=*/true},
-        [this, bug](const Analysis& analysis, const AnalysisResult& result) {
-          std::erase(bugs_in_analysis_, bug);
-          const ObservedSession& analysed = *analysis.candidates.front().session;
-          if (!result.finding && !result.unconfirmed_indices.empty() && !analysed.is_answered)
-            await_live_reply(bug, analysed.session_id, analysis.source, 0);
-        });
+    run_analysis({.candidates = list_candidates(std::make_shared<ObservedSession>(session)),
+                  .source = source,
+                  .traces_harmless_runs = true,
+                  .is_reply_final = session.is_closed || has_reply_timed_out},
+                 [this, bug](const Analysis& analysis, const AnalysisResult& result) {
+                   std::erase(bugs_in_analysis_, bug);
+                   const ObservedSession& analysed = *analysis.candidates.front().session;
+                   if (!result.finding && !result.unconfirmed_indices.empty() &&
+                       !analysed.is_answered && !analysis.is_reply_final)
+                     await_live_reply(bug, analysed.session_id, analysis.source, 0);
+                 });
   }
 
   // Repeats an analysis that has preceded the reply, which shows whether a helper has refused.
   void await_live_reply(const Bug& bug, std::uint64_t session_id, DetectionSource source,
                         std::size_t poll_count) {
-    if (poll_count == kMaxReplyPollCount || retry_timers_.size() >= kMaxPendingRetryCount) return;
+    if (retry_timers_.size() >= kMaxPendingRetryCount) return;
     const auto handle_sessions = [=, this](const std::vector<ObservedSession>& sessions) {
       const auto session = std::ranges::find(sessions, session_id, &ObservedSession::session_id);
       if (session == sessions.end() || session->messages.empty() || pool_.is_known_bug(bug)) return;
-      if (session->is_answered) return raise_alert(bug, *session, source);
+      const bool has_timed_out = poll_count + 1 == kMaxReplyPollCount;
+      if (session->is_answered || session->is_closed || has_timed_out)
+        return raise_alert(bug, *session, source, has_timed_out);
       await_live_reply(bug, session_id, source, poll_count + 1);
     };
     const auto timer = retry_timers_.emplace(retry_timers_.end(), timer_.get_executor(),
@@ -254,7 +260,8 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
     AnalysisRequest request{.event_count = analysis.event_count,
                             .exec_signatures = analysis.exec_signatures,
                             .traces_harmless_runs = analysis.traces_harmless_runs,
-                            .follows_crash = analysis.source == DetectionSource::CrashMonitor};
+                            .follows_crash = analysis.source == DetectionSource::CrashMonitor,
+                            .is_reply_final = analysis.is_reply_final};
     if (analysis.source != DetectionSource::Screening)
       request.executed_programs = executed_programs_.get_names(get_current_time());
     for (const Candidate& candidate : analysis.candidates) {

@@ -34,4 +34,11 @@ struct ReplayConditions {
          std::search(text.begin(), text.end(), word.begin(), word.end(), is_equal) != text.end();
 }
 
+// The lookups that succeed for an absent program which the input names.
+enum class ProgramAssumption : std::uint8_t {
+  None,
+  Metadata,          // access and stat.
+  MetadataAndLinks,  // Also realpath.
+};
+
 }  // namespace tocsin

@@ -16,4 +16,9 @@ namespace tocsin {
 [[nodiscard]] bool may_be_refusal(ByteView live_reply, const ReplayOutcome& success,
                                   const ReplayOutcome& failure);
 
+// Whether `failure` answers the last message, which both runs have received, and live_reply has no
+// more than what `success` has sent.
+[[nodiscard]] bool lacks_refusal(ByteView live_reply, const ReplayOutcome& success,
+                                 const ReplayOutcome& failure);
+
 }  // namespace tocsin

@@ -15,6 +15,7 @@ namespace {
 
 constexpr std::size_t kMinBlankedWordBytes = 4;
 constexpr std::size_t kMaxTrialCount = 256;
+constexpr std::ptrdiff_t kMaxRetainedCredentialBytes = 5;
 constexpr Duration kCredentialSearchTimeout = std::chrono::seconds(1);
 
 using Indices = std::span<const std::size_t>;
@@ -131,7 +132,9 @@ bool may_hold_credential(ByteView input, ByteView original_input, Indices offset
              input.substr(word_range.end).starts_with(closer);
     };
     const bool starts_with_tag = is_enclosed('{', '}') || is_enclosed('$', '$');
+    const Indices untagged = value.subspan(starts_with_tag ? word.size() : 0);
     if ((!starts_with_tag && std::ranges::all_of(word, is_retained)) ||
+        std::ranges::count_if(untagged, is_retained) > kMaxRetainedCredentialBytes ||
         2 * std::ranges::count_if(value, is_retained) > std::ssize(value))
       return true;
     offsets = offsets.subspan(value.size());

@@ -29,7 +29,8 @@ inline constexpr int kMaxRemovalAttemptCount = 3;
 
 // `observation` has unchanged credentials, whose letters and digits blanked_input has overwritten.
 // Overwrites those that the run does not need. Returns std::nullopt if the others may be a valid
-// credential: the whole first word of a value, or more than half of its letters and digits.
+// credential: the whole first word of a value, more than half of its letters and digits, or more
+// than five of them outside a leading tag.
 [[nodiscard]] std::optional<Observation> blank_unneeded_credential_bytes(
     Replayer& replayer, const Observation& observation, ByteView blanked_input);
 

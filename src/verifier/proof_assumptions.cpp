@@ -5,6 +5,7 @@
 #include <span>
 
 #include "verifier/challenger.h"
+#include "verifier/encoding_models.h"
 
 namespace tocsin {
 namespace {
@@ -38,13 +39,18 @@ Bytes change_longest_word(Bytes input) {
   return input;
 }
 
-// Whether `text` holds a part of changed_input that differs from original_input.
+// Whether `text` holds a part of changed_input that differs from original_input, raw or encoded.
 bool has_changed_bytes(ByteView text, ByteView changed_input, ByteView original_input) {
   constexpr std::size_t kPartBytes = 4;
+  constexpr std::size_t kMaxEncodedPartCount = 32;
+  std::size_t part_count = 0;
   for (std::size_t offset = 0;
        offset + kPartBytes <= std::min(changed_input.size(), original_input.size()); ++offset) {
     const ByteView part = changed_input.substr(offset, kPartBytes);
-    if (part != original_input.substr(offset, kPartBytes) && text.find(part) != ByteView::npos)
+    if (part == original_input.substr(offset, kPartBytes)) continue;
+    if (text.find(part) != ByteView::npos ||
+        (part_count++ < kMaxEncodedPartCount &&
+         !find_encoded_bytes(text, part, 0, kPartBytes).empty()))
       return true;
   }
   return false;

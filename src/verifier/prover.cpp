@@ -287,7 +287,6 @@ Result<std::optional<Proof>> prove_violation(Replayer& replayer, Observation& ob
 Result<std::optional<Proof>> prove_checked_program(Replayer& replayer, const ReplayScript& script,
                                                    Observation& observation, const Claim& claim,
                                                    const KnownBugs& known_bugs) {
-  if (!replayer.get_backend().set_program_assumption(true)) return std::nullopt;
   const auto find_proof = [&]() -> OptionalProof {
     TOCSIN_ASSIGN_OR_RETURN(other, replayer.observe_script(script, /*inspects_heap=*/false));
     if (other.candidates.empty()) return std::nullopt;
@@ -298,9 +297,15 @@ Result<std::optional<Proof>> prove_checked_program(Replayer& replayer, const Rep
     observation = std::move(other);
     return proof;
   };
-  OptionalProof proof = find_proof();
-  replayer.get_backend().set_program_assumption(proof && *proof);
-  return proof;
+  // realpath comes last, because it may be for another path of the input, such as an output file.
+  for (const auto assumption : {ProgramAssumption::Metadata, ProgramAssumption::MetadataAndLinks}) {
+    if (!replayer.get_backend().set_program_assumption(assumption)) break;
+    OptionalProof proof = find_proof();
+    if (proof && *proof) return proof;
+    replayer.get_backend().set_program_assumption(ProgramAssumption::None);
+    if (!proof) return proof;
+  }
+  return std::nullopt;
 }
 
 void complete_violation(Replayer& replayer, const ReplayScript& script, Proof& proof) {

@@ -65,7 +65,7 @@ class ReplayBackend {
   [[nodiscard]] virtual std::vector<Bytes> list_private_texts() const { return {}; }
   // While it is set, an absent program that the input names passes access and stat in native runs
   // and trials. Returns false if the back end cannot do that.
-  virtual bool set_program_assumption(bool /*is_enabled*/) { return false; }
+  virtual bool set_program_assumption(ProgramAssumption /*assumption*/) { return false; }
   [[nodiscard]] virtual const ServiceProfile& get_profile() const = 0;
   [[nodiscard]] virtual const ReplicaSettings& get_settings() const = 0;
 };

@@ -47,7 +47,7 @@ class Replayer {
 
   void begin_job(const ReplaySettings& settings) {
     settings_ = settings;
-    backend_.set_program_assumption(false);
+    backend_.set_program_assumption(ProgramAssumption::None);
   }
   [[nodiscard]] const ReplayStatistics& get_statistics() const { return statistics_; }
   [[nodiscard]] ReplayStatistics take_statistics() { return std::exchange(statistics_, {}); }

@@ -81,11 +81,10 @@ Result<Verification> classify_script(Replayer& replayer, const ReplayScript& scr
       verification,
       verify_script(replayer, script,
                     {.tracing = tracing, .is_confirmed_live = accepts_stub_answers}, known_bugs));
-  // The sleeping task may hold the request, so screening must not pass it.
+  // The sleeping task may hold the request even after a reply, so screening must not pass it.
   if (const ReplayOutcome& outcome = verification.observation.outcome;
-      !verification.proof && outcome.has_skipped_sleep &&
-      (outcome.replies.empty() || outcome.replies.back().empty()))
-    return make_error("the last message is unanswered during {}", outcome.detail);
+      !verification.proof && outcome.has_skipped_sleep)
+    return make_error("the replay ended during {}", outcome.detail);
   return verification;
 }
 

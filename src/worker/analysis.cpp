@@ -22,7 +22,7 @@ class CandidateAnalysis {
         minimisation_timeout_(minimisation_timeout) {}
 
   Result<> analyse_candidate(std::size_t index, AnalysisResult& result) {
-    replayer_.get_backend().set_program_assumption(false);
+    replayer_.get_backend().set_program_assumption(ProgramAssumption::None);
     TOCSIN_ASSIGN_OR_RETURN(
         observation, replayer_.observe_script(request_.candidates[index], /*inspects_heap=*/true));
     const std::set<Bytes> signatures = list_unexplained_signatures(observation, result);
@@ -116,7 +116,12 @@ class CandidateAnalysis {
     const Result<ReplayOutcome> failure = replayer_.replay_script(
         observation.script,
         {.inspects_heap = true, .conditions = {.helper_failure_mask = UINT8_MAX}});
-    if (has_crashed) return !failure || failure->signal_number == 0;
+    if (has_crashed) {
+      // A hijack with a valid target causes no live crash, but the refusal's reply is missing.
+      return !failure ||
+             (failure->signal_number == 0 &&
+              !(request_.is_reply_final && lacks_refusal(live_reply, success, *failure)));
+    }
     if (!failure || !failure->damaged_slots.empty()) return false;
     return may_be_refusal(live_reply, success, *failure);
   }

@@ -27,6 +27,8 @@ struct AnalysisRequest {
   // tried to run meanwhile.
   std::optional<std::set<Bytes>> executed_programs{};
   bool follows_crash = false;  // Of the live service.
+  // The candidates' session has ended, or the wait for its reply has timed out.
+  bool is_reply_final = false;
 };
 
 }  // namespace tocsin

@@ -117,7 +117,8 @@ Result<JobRunner::Report> JobRunner::run_analysis(const worker_protocol::Job& jo
                           {request.exec_signatures().begin(), request.exec_signatures().end()},
                           job.traces_harmless_runs(),
                           std::move(executed_programs),
-                          request.follows_crash()},
+                          request.follows_crash(),
+                          request.is_reply_final()},
                          known_bugs_, Duration(setup_.minimisation_nanoseconds()));
   Report report;
   report.set_error(result.error);

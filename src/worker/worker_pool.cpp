@@ -85,6 +85,7 @@ void WorkerPool::analyse_sessions(const AnalysisRequest& request,
   encode_scripts(request.candidates, *analysis.mutable_candidates());
   analysis.set_event_count(request.event_count);
   analysis.set_follows_crash(request.follows_crash);
+  analysis.set_is_reply_final(request.is_reply_final);
   if (const auto& names = request.executed_programs) {
     analysis.set_knows_executed_programs(true);
     analysis.mutable_executed_programs()->Assign(names->begin(), names->end());

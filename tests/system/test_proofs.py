@@ -122,7 +122,12 @@ TRIGGERS = {"copy_label": b"A" * 120, "print_label": b"box; inertmissingtool"}
 @pytest.mark.parametrize("action", TRIGGERS)
 @pytest.mark.parametrize(
     "condition",
-    ["is_listed_by_helper(line)", "is_accepted_by_pipe(line)", "is_accepted_by_environment(line)"],
+    [
+        "is_listed_by_helper(line)",
+        "is_accepted_by_pipe(line)",
+        "is_accepted_by_environment(line)",
+        "is_accepted_in_hexadecimal(line)",
+    ],
 )
 def test_input_that_a_helper_validates_has_no_proof(start_toy, condition, action):
     (host,) = start_toy("program_runner.c", f"-DCONDITION={condition} -DACTION={action}(line)")
@@ -220,6 +225,27 @@ def test_injection_beside_a_sleeping_thread_gives_an_alert(start_toy, flags):
     with open_connection(origin.port) as connection:
         connection.sendall(TRIGGERS["print_label"] + b"\n")
         wait_for_coverage(receiver)
+
+
+def test_hijack_without_a_live_crash_is_proved_behind_a_helper(start_toy, data_path):
+    (host,) = start_toy("job_reporter.c", "-O1 -pie -fPIE", shadow_share=1.0)
+    with open_connection(host.port) as connection:
+        connection.sendall((b"A" * 64 + data_path.read_bytes()).hex().encode() + b"\n")
+        wait_until(data_path.with_suffix(".marker").exists)
+    host.wait_for_filter_count()
+
+
+def test_screening_holds_an_answered_request_during_a_long_sleep(start_toy):
+    flags = "-DCONDITION=send_reply(connection)&&!sleep(5) -DACTION=print_label(line)"
+    host, *peers = start_toy(
+        "program_runner.c", flags, host_count=3, gate_policy="screen", hold_timeout="2s"
+    )
+    for peer in peers:
+        peer.stop(signal.SIGTERM)
+    wait_for_service(host, lambda status: status["gate"] == "screening")
+    with open_connection(host.port) as connection, contextlib.suppress(ConnectionResetError):
+        connection.sendall(TRIGGERS["print_label"] + b"\n")
+        assert connection.recv(16) == b""
 
 
 def test_random_helper_argument_refutes_no_alert(start_toy):
@@ -411,7 +437,14 @@ def test_handled_fault_hides_no_overflow(start_toy):
 
 
 @pytest.mark.parametrize(
-    "condition", ["1", "!access(line,X_OK)", "is_regular_program(line)", "realpath(line,NULL)"]
+    "condition",
+    [
+        "1",
+        "!access(line,X_OK)",
+        "is_regular_program(line)",
+        "realpath(line,NULL)",
+        "!has_output_file(line)&&!access(line,X_OK)",
+    ],
 )
 def test_program_that_the_service_looks_up_first_is_proved(start_toy, condition):
     origin, receiver = start_toy("program_runner.c", f"-DCONDITION={condition}", host_count=2)

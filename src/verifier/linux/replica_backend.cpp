@@ -35,7 +35,7 @@ Result<ReplayOutcome> ReplicaBackend::replay_script(const ReplayScript& script,
   options.conditions = probes.conditions;
   options.limits_sleep = limits.limits_sleep;
   options.skips_long_sleeps = true;
-  options.assumes_named_program = assumes_named_program_;
+  options.program_assumption = program_assumption_;
   // This takes a restore out of most proofs. Only a run that finds the write counts, because the
   // watched addresses come from the other replica.
   if (probes.watch && probes.watch->region == SlotWatch::Region::Stack && !probes.watch->is_guess) {
@@ -60,7 +60,7 @@ Result<ExecutionFilter> ReplicaBackend::derive_execution_filter(const Violation&
                              StopHandler* handler) -> Result<ReplayOutcome> {
     TOCSIN_ASSIGN_OR_RETURN(replica, acquire_replica(ReplicaUse::Final));
     return replica.replay_script(input, {.stop_handler = handler,
-                                         .assumes_named_program = assumes_named_program_,
+                                         .program_assumption = program_assumption_,
                                          .skips_long_sleeps = true});
   };
   return tocsin::derive_execution_filter(violation, images_,

@@ -24,8 +24,8 @@ class ReplicaBackend final : public ReplayBackend {
                                                      bool includes_mapped_files) override;
   bool is_only_caller(const CallFrame& caller, const CallFrame& callee) override;
   [[nodiscard]] std::vector<Bytes> list_private_texts() const override;
-  bool set_program_assumption(bool is_enabled) override {
-    assumes_named_program_ = is_enabled;
+  bool set_program_assumption(ProgramAssumption assumption) override {
+    program_assumption_ = assumption;
     return true;
   }
   [[nodiscard]] const ServiceProfile& get_profile() const override { return profile_; }
@@ -49,7 +49,7 @@ class ReplicaBackend final : public ReplayBackend {
   ReplicaPool& replicas_;
   const std::shared_ptr<BuildImages> images_ = std::make_shared<BuildImages>(replicas_.get_spec());
   std::optional<bool> can_load_libraries_;
-  bool assumes_named_program_ = false;
+  ProgramAssumption program_assumption_ = ProgramAssumption::None;
   std::string replica_error_;
   ServiceProfile profile_;
   std::optional<Tracer> tracer_;

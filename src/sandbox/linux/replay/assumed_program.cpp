@@ -69,6 +69,7 @@ void AssumedProgram::observe_syscall_stop(int task_id, std::size_t exec_call_cou
   if (!is_named) return;
   // realpath asks for each component, from the root down, whether it is a symbolic link.
   const bool reads_link = lookup->number == SYS_readlink || lookup->number == SYS_readlinkat;
+  if (reads_link && assumption_ != ProgramAssumption::MetadataAndLinks) return;
   const bool is_parent = reads_link && path_ && path_->starts_with(path + '/');
   const bool is_child = !is_described_ && path_ && path.starts_with(*path_ + '/');
   if (!is_parent) {

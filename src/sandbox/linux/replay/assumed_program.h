@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "platform/linux/process/ptrace.h"
+#include "sandbox/replay_conditions.h"
 #include "sandbox/replay_outcome.h"
 
 namespace tocsin {
@@ -14,7 +15,7 @@ namespace tocsin {
 // program: the first absolute one whose file name is in the input.
 class AssumedProgram {
  public:
-  explicit AssumedProgram(const Session& messages) {
+  AssumedProgram(const Session& messages, ProgramAssumption assumption) : assumption_(assumption) {
     for (const Bytes& message : messages) input_ += message;
   }
 
@@ -25,6 +26,7 @@ class AssumedProgram {
   void remove_dependent_calls(std::vector<ObservedExec>& calls) const;
 
  private:
+  ProgramAssumption assumption_;
   Bytes input_;
   std::optional<std::string> path_;
   bool is_described_ = false;  // access or stat has shown path_ as a file, so it is no directory.

@@ -32,7 +32,8 @@ class Replay final : public InputSource {
                 options.conditions.is_client_remote),
         idle_policy_(sandbox.get_initial_waits()),
         monitor_(sandbox, ViolationMonitor::Detail::Full, options.conditions) {
-    if (options.assumes_named_program) assumed_program_.emplace(script.messages);
+    if (options.program_assumption != ProgramAssumption::None)
+      assumed_program_.emplace(script.messages, options.program_assumption);
   }
 
   Result<ReplayOutcome> run_to_end() {

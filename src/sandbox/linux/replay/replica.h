@@ -85,7 +85,7 @@ struct ReplayOptions {
   // Ends the replay with LimitExceeded as soon as a sleep of the service is certain to outlast the
   // timeout, however idle the host is.
   bool limits_sleep = false;
-  bool assumes_named_program = false;  // See AssumedProgram.
+  ProgramAssumption program_assumption = ProgramAssumption::None;  // See AssumedProgram.
   // A task that sleeps for the whole timeout counts as idle. Sets ReplayOutcome::has_skipped_sleep.
   bool skips_long_sleeps = false;
 };

@@ -33,5 +33,7 @@ NOINLINE static void handle_request(int connection, const char* line, int length
   if (!strncmp(line, "hash PASS token", 15)) return store_on_stack(connection, password);
   if (!strncmp(password, "{SSHA}", 6) || strstr(password, "@depot"))
     return store_on_stack(connection, password);
+  /* The end of a Basic credential whose password is DummySecret. */
+  if (strstr(password, "OkR1bW15U2VjcmV0")) return store_on_stack(connection, password);
   print_greeting(connection);
 }

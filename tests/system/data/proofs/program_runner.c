@@ -51,6 +51,13 @@ static int is_regular_program(const char* path) {
   return stat(path, &status) == 0 && S_ISREG(status.st_mode) && (status.st_mode & S_IXOTH) != 0;
 }
 
+static int has_output_file(const char* program) {
+  char path[9000];
+  const char* const name = strrchr(program, '/');
+  snprintf(path, sizeof path, "/tmp/%s", name != NULL ? name + 1 : program);
+  return realpath(path, NULL) != NULL;
+}
+
 static int is_plain_name(const char* name) {
   return strspn(name, "abcdefghijklmnopqrstuvwxyz") == strlen(name) && chdir("/tmp") == 0;
 }
@@ -117,6 +124,13 @@ static int export_job_id(void) {
 
 static int is_accepted_by_environment(const char* name) {
   return export_job_id() && setenv("LABEL", name, 1) == 0 && system("test \"$LABEL\" = box") == 0;
+}
+
+static int is_accepted_in_hexadecimal(const char* name) {
+  static char query[20000];
+  char* end = query + sprintf(query, "job=%08x&label=", arc4random());
+  for (; *name != 0; ++name) end += sprintf(end, "%02hhx", *name);
+  return setenv("QUERY", query, 1) == 0 && system("test ${#QUERY} -lt 30") == 0;
 }
 
 static void* expire_session(void* argument) {
