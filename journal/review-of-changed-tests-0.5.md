@@ -40,7 +40,7 @@ A model that wrote none of the changes did this review. It read every line chang
 
 ## Changes after 415bf42
 
-Another model that wrote none of them read the same paths and `sim`, up to 47bf1ec. No seed was removed.
+Another model that wrote none of them read the same paths and `sim`, up to 3c254bc. No seed was removed.
 
 | Weaker | Result |
 |---|---|
