@@ -152,6 +152,9 @@ std::string normalize_prefix(string_view prefix, string_view working_directory) 
 bool is_confining_prefix(string_view path, std::size_t end, string_view working_directory,
                          const CallPolicy& policy) {
   const string_view prefix = path.substr(0, end);
+  // The root of a drive confines no more than "/" does.
+  if (end == 3 && prefix[1] == ':' && is_path_separator(prefix[2]) && is_path_separator('\\'))
+    return false;
   const string_view rest = path.substr(end);
   const std::string normal = normalize_prefix(prefix, working_directory);
   const auto is_shared = [&](string_view directory) { return directory.starts_with(normal); };

@@ -1,6 +1,8 @@
 #include "verifier/challenge_plan.h"
 
+#include <filesystem>
 #include <map>
+#include <span>
 
 #include "verifier/masked_bytes.h"
 #include "verifier/traced_model.h"
@@ -45,6 +47,22 @@ void share_alphabets_with_copies(const CandidateViolation& candidate,
   }
 }
 
+// A Windows path that is already absolute keeps its root, since the service may refuse a slash.
+void require_absolute_path(const CandidateViolation& candidate,
+                           std::vector<SinkAlphabet>& alphabets) {
+  Bytes name;
+  for (const std::size_t index : candidate.challenged_indices)
+    name.push_back(static_cast<char>(candidate.sink[index].value));
+  const bool has_drive = name.find(":\\") == 1 || name.find(":/") == 1;
+  if ((!has_drive && !name.starts_with('\\')) ||
+      std::filesystem::path::preferred_separator == '/') {
+    alphabets[0].reset().set('/');
+    return;
+  }
+  for (const std::size_t index : std::span(candidate.challenged_indices).first(has_drive ? 3 : 1))
+    alphabets[index].reset().set(candidate.sink[index].value);
+}
+
 // The marker that replaces injected code is a trap instruction followed by the random value.
 // Sink bytes that are not challenged keep their values.
 std::vector<SinkAlphabet> make_sink_alphabets(const CandidateViolation& candidate,
@@ -67,7 +85,7 @@ std::vector<SinkAlphabet> make_sink_alphabets(const CandidateViolation& candidat
   }
   if (candidate.bug.type == ViolationType::CodeExecution)
     alphabets[0].reset().set(static_cast<std::uint8_t>(kTrapOpcode));
-  if (candidate.needs_absolute_path) alphabets[0].reset().set('/');
+  if (candidate.needs_absolute_path) require_absolute_path(candidate, alphabets);
   if (candidate.bug.type == ViolationType::FunctionArgument)
     share_alphabets_with_copies(candidate, alphabets);
   return alphabets;

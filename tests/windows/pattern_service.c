@@ -85,6 +85,33 @@ static long copy_helper_output(void) {
   return length;
 }
 
+// Returns false if an optional helper has started, and a use of its handles or its pipe has failed.
+static BOOL run_optional_helper(BOOL reads_output) {
+  char line[] = "cmd.exe /c echo depot", output[64];
+  HANDLE read_end, write_end;
+  SECURITY_ATTRIBUTES attributes = {sizeof attributes, NULL, TRUE};
+  if (!CreatePipe(&read_end, &write_end, &attributes, 0)) return FALSE;
+  STARTUPINFOA startup = {
+      .cb = sizeof startup, .dwFlags = STARTF_USESTDHANDLES, .hStdOutput = write_end};
+  PROCESS_INFORMATION process;
+  BOOL has_succeeded = TRUE;
+  if (CreateProcessA(NULL, line, NULL, NULL, TRUE, reads_output ? 0 : CREATE_SUSPENDED, NULL, NULL,
+                     &startup, &process)) {
+    const HANDLE job = CreateJobObjectA(NULL, NULL);
+    DWORD length;
+    has_succeeded = reads_output ? ReadFile(read_end, output, sizeof output, &length, NULL)
+                                 : AssignProcessToJobObject(job, process.hProcess) &&
+                                       GetProcessId(process.hProcess) != 0 &&
+                                       ResumeThread(process.hThread) == 1;
+    CloseHandle(job);
+    CloseHandle(process.hThread);
+    CloseHandle(process.hProcess);
+  }
+  CloseHandle(write_end);
+  CloseHandle(read_end);
+  return has_succeeded;
+}
+
 OWN_FRAME static long run_script(char command, const char* data) {
   wchar_t script[2 * MAX_REQUEST_BYTES];
   _snwprintf(script, 2 * MAX_REQUEST_BYTES,
@@ -154,6 +181,12 @@ OWN_FRAME static long run_request(char command, const char* data, size_t length)
   if (command == 'X') return run_program("%s.exe", data);
   if (command == 'Z') return run_program("%s-report.exe", data);
   if (command == 'A' || command == 'B') return run_own_program(command, data);
+  if (command == 'K') return strchr(data, '/') ? -1 : run_program("%s-report.exe", data);
+  // Correct, because no such program has a long name.
+  if (command == 'M' && !strpbrk(data, "/\\") && run_program(".\\report-%s.exe", data))
+    overwrite_return_address(data, strlen(data));
+  if ((command == 'N' || command == 'Q') && run_optional_helper(command == 'Q'))
+    overwrite_return_address(data, length);
   if (command == 'O') return copy_helper_output();
   if (command == 'S' && system("echo spooling >NUL") == 0) overwrite_return_address(data, length);
   if (command == 'J' || command == 'U') return run_script(command, data);

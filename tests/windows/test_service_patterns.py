@@ -79,8 +79,13 @@ def test_program_whose_file_name_is_not_ascii_is_protected(cluster):
 
 @pytest.mark.parametrize(
     "trigger",
-    [b"T..\\absent-token-%s.exe\n", b"Xabsent-token-%s\n", b"Z/absent-token-%s\n"],
-    ids=["parent-directory", "appended-extension", "appended-suffix"],
+    [
+        b"T..\\absent-token-%s.exe\n",
+        b"Xabsent-token-%s\n",
+        b"Z/absent-token-%s\n",
+        b"KC:\\uploads\\absenttoken%s\n",
+    ],
+    ids=["parent-directory", "appended-extension", "appended-suffix", "drive"],
 )
 def test_program_that_a_client_chooses_is_proved(cluster, trigger):
     (host,) = start_services(cluster)
@@ -91,8 +96,13 @@ def test_program_that_a_client_chooses_is_proved(cluster, trigger):
 
 @pytest.mark.parametrize(
     "request_line, expected_reply",
-    [(b"Ainventory\n", b"0\n"), (b"Binventory\n", b"0\n"), (b"O\n", b"7\n")],
-    ids=["working-directory", "suffix", "helper-output"],
+    [
+        (b"Ainventory\n", b"0\n"),
+        (b"Binventory\n", b"0\n"),
+        (b"O\n", b"7\n"),
+        (b"MQuarterlyInventoryOfAllNorthernDepotsByCustomerAndDay\n", b"0\n"),
+    ],
+    ids=["working-directory", "suffix", "helper-output", "missing-program"],
 )
 def test_correct_use_of_a_program_gives_no_alert(cluster, request_line, expected_reply):
     (host,) = start_services(cluster, shadow_share=1.0)
@@ -105,13 +115,14 @@ def test_correct_use_of_a_program_gives_no_alert(cluster, request_line, expected
     assert not host.read_events("alert_raised")
 
 
-def test_helper_hides_no_exploit_and_causes_no_block(cluster):
+@pytest.mark.parametrize("command", [b"S", b"N", b"Q"], ids=["status", "handles", "pipe"])
+def test_helper_hides_no_exploit_and_causes_no_block(cluster, command):
     (host,) = start_services(cluster)
-    exchange(host, make_overflow(b"S"))
+    exchange(host, make_overflow(command))
     wait_until(lambda: host.read_events("alert_raised") + host.read_events("crash_unexplained"))
     assert host.read_events("alert_raised")
     wait_until_covered(host)
-    assert_is_blocked(host, make_overflow(b"S", b"h"))
+    assert_is_blocked(host, make_overflow(command, b"h"))
     assert exchange(host, b"O\n") == b"7\n"
 
 

@@ -6,6 +6,7 @@
 #include "execution_filter/windows/enforcer.h"
 #include "sandbox/windows/replay/lookup_observer.h"
 #include "sandbox/windows/replay/replay.h"
+#include "verifier/session_input.h"
 
 namespace tocsin {
 
@@ -13,7 +14,7 @@ Result<ReplayOutcome> ReplicaBackend::replay_script(const ReplayScript& script,
                                                     const RunProbes& probes,
                                                     const RunLimits& limits) {
   TOCSIN_ASSIGN_OR_RETURN(replica, acquire_replica());
-  replica->set_conditions(probes.conditions);
+  replica->set_conditions(probes.conditions, concatenate_messages(script.messages));
   if (probes.watch) replica->watch_slots(*probes.watch);
   Result<ReplayOutcome> outcome =
       run_replay(*replica, script, limits.cpu_limit, probes.conditions.is_client_remote);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "platform/clock.h"
 #include "sandbox/replay_conditions.h"
 #include "sandbox/windows/debug/breakpoints.h"
 
@@ -13,11 +14,21 @@ class ProgramSkipper {
       : process_(process), breakpoints_(breakpoints) {}
 
   [[nodiscard]] Result<> add_hooks(const LoadedModule& module);
-  void set_conditions(ReplayConditions conditions) { conditions_ = std::move(conditions); }
+  // Under helper_failure_mask, a program whose path holds a part of `input` does not even start.
+  void set_conditions(ReplayConditions conditions, Bytes input);
   // `thread` is at the entry of CreateProcessInternalW. Returns false if the call must fail.
-  [[nodiscard]] bool skip_program(StoppedThread& thread);
+  [[nodiscard]] bool skip_program(const std::string& path, StoppedThread& thread);
+  // For a blocked replica, which may be reading a pipe whose write end it still holds: writes a
+  // line for one program that was skipped without output. Returns whether the replica may continue.
+  [[nodiscard]] bool write_pending_output();
 
  private:
+  // Returns the address of code that writes R8 bytes at RDX to the handle in RCX, and returns TRUE.
+  [[nodiscard]] std::uint64_t add_write_code();
+  [[nodiscard]] FileDescriptor copy_handle(std::uint64_t handle) const;
+  // Returns 0 unless the replica's `handle` is a pipe.
+  [[nodiscard]] ACCESS_MASK query_pipe_access(std::uint64_t handle) const;
+  [[nodiscard]] bool is_substitute_handle(std::uint64_t handle) const;
   // Returns the replica's handle, or null.
   [[nodiscard]] HANDLE create_signalled_handle() const;
   [[nodiscard]] std::uint64_t find_output_handle(const StoppedThread& thread) const;
@@ -26,7 +37,11 @@ class ProgramSkipper {
   TargetProcess& process_;
   Breakpoints& breakpoints_;
   ReplayConditions conditions_;
+  Bytes input_;
   std::map<std::uint64_t, DWORD> exit_codes_by_handle_;
+  std::map<std::uint64_t, ACCESS_MASK> pending_pipes_;  // The access mask detects a reused handle.
+  FileDescriptor writer_thread_;
+  TimePoint writer_deadline_;
   std::size_t skipped_count_ = 0;
   std::uint64_t write_file_address_ = 0;
 };

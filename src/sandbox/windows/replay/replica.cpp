@@ -59,9 +59,9 @@ Result<FileDescriptor> Replica::connect_socket() {
   return socket;
 }
 
-void Replica::set_conditions(const ReplayConditions& conditions) {
+void Replica::set_conditions(const ReplayConditions& conditions, Bytes input) {
   const auto lock = lock_state();
-  program_skipper_.set_conditions(conditions);
+  program_skipper_.set_conditions(conditions, std::move(input));
 }
 
 void Replica::watch_slots(const SlotWatch& watch) {
@@ -86,6 +86,13 @@ ReplicaEvents Replica::take_events() {
 }
 
 Activity Replica::scan_threads() {
+  const Activity activity = scan_activity();
+  if (activity != Activity::Blocked) return activity;
+  const auto lock = lock_state();
+  return !events_.outcome && program_skipper_.write_pending_output() ? Activity::Running : activity;
+}
+
+Activity Replica::scan_activity() {
   auto lock = lock_state();
   if (events_.outcome) return Activity::Running;
   if (!watcher_) return scanner_.scan_threads(lock);
@@ -175,7 +182,7 @@ bool Replica::handle_exec(const ObservedExec& call, StoppedThread& thread) {
   ObservedExec& recorded = events_.exec_calls.emplace_back(call);
   if (const Path directory = get_original_path(*slot_, call.base_directory); !directory.empty())
     recorded.base_directory = directory.generic_string();
-  recorded.is_skipped = address_ && program_skipper_.skip_program(thread);
+  recorded.is_skipped = address_ && program_skipper_.skip_program(call.path, thread);
   return recorded.is_skipped;
 }
 

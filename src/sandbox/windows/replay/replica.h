@@ -41,7 +41,7 @@ class Replica final : private Debugger::Observer {
   // Returns a connected socket.
   [[nodiscard]] Result<FileDescriptor> connect_socket();
 
-  void set_conditions(const ReplayConditions& conditions);
+  void set_conditions(const ReplayConditions& conditions, Bytes input = {});
   void watch_slots(const SlotWatch& watch);
   [[nodiscard]] std::optional<ObservedWrite> get_observed_write();
   void add_extension(
@@ -71,6 +71,7 @@ class Replica final : private Debugger::Observer {
                     bool is_first_chance) override;
   void handle_exit(const std::string& reason) override;
   bool handle_exec(const ObservedExec& call, StoppedThread& thread);
+  [[nodiscard]] Activity scan_activity();
   void end_replica(ReplayOutcome outcome);
   void redirect_library(StoppedThread& thread);
 
