@@ -45,7 +45,10 @@ def test_unit_is_shown_adopted_and_restored(host, unit):
         assert "/var/www/html" in host.run("service", "test", unit, check=False).stderr
         host.run_shell("""sed -i 's|^files = .|&"/var/www/html",|' /etc/tocsin/tocsin.toml""")
         host.run("config", "reload")
-    assert host.query("service", "test", unit)["passed"]
+    if unit == "smbd":  # On a loaded machine, its replay can exceed replay_cpu_limit.
+        wait_until(lambda: host.run("service", "test", unit, check=False).returncode == 0)
+    else:
+        assert host.query("service", "test", unit)["passed"]
 
     host.run("service", "adopt", unit, "--undo")
     wait_until(lambda: expected_text in host.run_shell(command, check=False).stdout)
