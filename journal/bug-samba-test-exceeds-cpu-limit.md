@@ -3,6 +3,6 @@
 - **Found by:** a model, after the adoption test had been made strict again.
 - **Symptom:** Two of eight runs at a load average of 50 failed. The one that was read had exceeded `cpu_limit=1000ms`.
 - **Cause:** Not traced.
-- **Fix:** None. The test lists shares again and requires the first `service test` of the other units to pass, but still
-  retries for Samba, as in 0.4.0.
-- **Test:** `test_unit_is_shown_adopted_and_restored[smbd]`, without its retry.
+- **Fix:** None. A second reader rejected a silent retry, which 0.4.0's test had.
+- **Test:** `test_unit_is_shown_adopted_and_restored[smbd]`. Its assertion on the first attempt is an expected failure,
+  which passes on an idle machine.
