@@ -4,6 +4,8 @@
 
 #include <utility>
 
+#include "agent/on_demand_thread.h"
+
 namespace tocsin {
 namespace {
 
@@ -17,18 +19,18 @@ BackgroundWriter::~BackgroundWriter() {
     is_stopping_ = true;
   }
   condition_.notify_one();
-  if (thread_.joinable()) thread_.join();
+  thread_.joinable() ? thread_.join() : attempt_pending_writes(std::unique_lock(mutex_));
 }
 
 void BackgroundWriter::submit_write(const std::string& subject, Write write,
                                     ResultHandler handler) {
-  const std::lock_guard lock(mutex_);
-  if (!thread_.joinable()) thread_ = std::thread([this] { run_writes(); });
+  std::unique_lock lock(mutex_);
   PendingWrite& pending = pending_writes_[subject];
   pending.write = std::move(write);
   if (handler) pending.handlers.push_back(std::move(handler));
   has_new_write_ = true;
-  condition_.notify_one();
+  is_running_ = is_running_ || restart_thread(thread_, [this] { run_writes(); });
+  is_running_ ? condition_.notify_one() : attempt_pending_writes(std::move(lock));
 }
 
 std::vector<std::string> BackgroundWriter::list_failures() const {
@@ -44,14 +46,21 @@ void BackgroundWriter::run_writes() {
   const auto has_work = [this] { return has_new_write_ || is_stopping_; };
   for (bool is_last_attempt = false; !is_last_attempt;) {
     std::unique_lock lock(mutex_);
-    if (pending_writes_.empty()) condition_.wait(lock, has_work);
+    if (pending_writes_.empty() && !condition_.wait_for(lock, kThreadIdleTimeout, has_work)) {
+      is_running_ = false;
+      return;
+    }
     condition_.wait_for(lock, kRetryInterval, has_work);
-    has_new_write_ = false;
     is_last_attempt = is_stopping_;
-    auto writes = std::exchange(pending_writes_, {});
-    lock.unlock();
-    for (auto& [subject, pending] : writes) attempt_write(subject, std::move(pending));
+    attempt_pending_writes(std::move(lock));
   }
+}
+
+void BackgroundWriter::attempt_pending_writes(std::unique_lock<std::mutex> lock) {
+  has_new_write_ = false;
+  auto writes = std::exchange(pending_writes_, {});
+  lock.unlock();
+  for (auto& [subject, pending] : writes) attempt_write(subject, std::move(pending));
 }
 
 void BackgroundWriter::attempt_write(const std::string& subject, PendingWrite pending) {

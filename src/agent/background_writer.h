@@ -12,7 +12,7 @@
 
 namespace tocsin {
 
-// Saves files on a thread that starts on first use, to keep fsync off the event loop. The newest
+// Saves files on an on-demand thread, to keep fsync off the event loop. The newest
 // write of each subject is repeated every second until it succeeds, and once more on destruction.
 class BackgroundWriter {
  public:
@@ -37,6 +37,7 @@ class BackgroundWriter {
   };
 
   void run_writes();
+  void attempt_pending_writes(std::unique_lock<std::mutex> lock);
   void attempt_write(const std::string& subject, PendingWrite pending);
 
   mutable std::mutex mutex_;  // Guards the members below. Never held during I/O.
@@ -44,6 +45,7 @@ class BackgroundWriter {
   std::map<std::string, PendingWrite> pending_writes_;
   std::map<std::string, std::string> failures_;
   bool has_new_write_ = false;
+  bool is_running_ = false;  // Whether run_writes() will take further writes.
   bool is_stopping_ = false;
   std::thread thread_;
 };

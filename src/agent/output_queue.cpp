@@ -7,6 +7,9 @@
 #include <condition_variable>
 #include <deque>
 #include <mutex>
+#include <utility>
+
+#include "agent/on_demand_thread.h"
 
 namespace tocsin {
 namespace {
@@ -49,10 +52,11 @@ struct OutputQueue::State {
   Clock::time_point busy_time;  // Since when `writes` has not been empty.
   Clock::time_point progress_time;
   std::string error;
+  bool is_running = false;  // Whether run_writes() will take further writes.
   bool is_stopping = false;
 };
 
-OutputQueue::OutputQueue() : state_(std::make_shared<State>()), thread_(run_writes, state_) {}
+OutputQueue::OutputQueue() : state_(std::make_shared<State>()) {}
 
 OutputQueue::~OutputQueue() {
   std::unique_lock lock(state_->mutex);
@@ -61,20 +65,22 @@ OutputQueue::~OutputQueue() {
   const bool is_empty = state_->condition.wait_until(lock, state_->progress_time + kStallTimeout,
                                                      [this] { return state_->writes.empty(); });
   lock.unlock();
-  is_empty ? thread_.join() : thread_.detach();
+  if (thread_.joinable()) is_empty ? thread_.join() : thread_.detach();
 }
 
 void OutputQueue::submit_write(Write write) {
-  {
-    const std::lock_guard lock(state_->mutex);
-    if (state_->writes.size() == kMaxWaitingWriteCount) {
-      state_->error = fmt::format("waiting_write_count={} is the limit", kMaxWaitingWriteCount);
-      return;
-    }
-    if (state_->writes.empty()) state_->busy_time = state_->progress_time = Clock::now();
-    state_->writes.push_back(std::move(write));
+  std::unique_lock lock(state_->mutex);
+  if (state_->writes.size() == kMaxWaitingWriteCount) {
+    state_->error = fmt::format("waiting_write_count={} is the limit", kMaxWaitingWriteCount);
+    return;
   }
-  state_->condition.notify_all();
+  if (state_->writes.empty()) state_->busy_time = state_->progress_time = Clock::now();
+  state_->writes.push_back(std::move(write));
+  const bool has_thread =
+      std::exchange(state_->is_running, true) ||
+      restart_thread(thread_, [state = state_] { run_writes(state, kThreadIdleTimeout); });
+  lock.unlock();
+  has_thread ? state_->condition.notify_all() : run_writes(state_, {});
 }
 
 void OutputQueue::flush_writes() const {
@@ -90,11 +96,13 @@ std::string OutputQueue::get_error() const {
   return state_->error;
 }
 
-void OutputQueue::run_writes(const std::shared_ptr<State>& state) {
+void OutputQueue::run_writes(const std::shared_ptr<State>& state,
+                             std::chrono::seconds idle_timeout) {
   std::unique_lock lock(state->mutex);
   while (true) {
-    state->condition.wait(lock, [&] { return state->is_stopping || !state->writes.empty(); });
-    if (state->writes.empty()) return;
+    state->condition.wait_for(lock, idle_timeout,
+                              [&] { return state->is_stopping || !state->writes.empty(); });
+    if (state->writes.empty()) break;
     const Write write = std::move(state->writes.front());
     lock.unlock();
     const Result<> result = write();
@@ -104,6 +112,7 @@ void OutputQueue::run_writes(const std::shared_ptr<State>& state) {
     state->writes.pop_front();
     if (state->writes.empty()) state->condition.notify_all();
   }
+  state->is_running = false;
 }
 
 NonblockingLogger::NonblockingLogger() : sinks_(spdlog::default_logger()->sinks()) {

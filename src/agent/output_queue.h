@@ -2,6 +2,7 @@
 
 #include <spdlog/common.h>
 
+#include <chrono>
 #include <functional>
 #include <memory>
 #include <string>
@@ -12,8 +13,8 @@
 
 namespace tocsin {
 
-// Runs the writes to one log in order on its own thread, so that a stalled disk or pipe cannot stop
-// the event loop. Thread-safe.
+// Runs the writes to one log in order on an on-demand thread, so that a stalled disk or pipe cannot
+// stop the event loop. Thread-safe.
 class OutputQueue {
  public:
   // It must own what it uses, because a stalled write outlives the queue.
@@ -34,7 +35,7 @@ class OutputQueue {
  private:
   struct State;
 
-  static void run_writes(const std::shared_ptr<State>& state);
+  static void run_writes(const std::shared_ptr<State>& state, std::chrono::seconds idle_timeout);
 
   std::shared_ptr<State> state_;
   std::thread thread_;
