@@ -176,7 +176,8 @@ class SocketClient : public Client, public std::enable_shared_from_this<SocketCl
       result_.has_wrong_reply = true;
       result_.has_reused_login =
           request_ != exchange_->request &&
-          exchange_->connection_index != exchanges_->front().connection_index;
+          exchange_->connection_index != exchanges_->front().connection_index &&
+          options_.protocol.is_login_refusal(reply_);
       return finish_session(
           fmt::format(R"(reply="{}", expected "{}")", escape_bytes(reply_, kMaxQuotedBytes),
                       escape_bytes(exchange_->expected_reply.value_or(exchange_->reply_pattern),

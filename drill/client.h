@@ -24,8 +24,8 @@ struct SessionResult {
   std::vector<TimePoint> reply_times;  // Of the acceptable replies.
   std::string error;                   // Empty if every exchange got an acceptable reply.
   bool has_wrong_reply = false;        // The error is an incorrect reply, not a missing one.
-  bool has_reused_login = false;  // That reply's request held a token from an earlier connection.
-  bool has_reconnected = false;   // The server had closed the idle connection.
+  bool has_reused_login = false;       // That reply refuses a token from an earlier connection.
+  bool has_reconnected = false;        // The server had closed the idle connection.
 };
 
 using SessionHandler = std::function<void(const SessionResult&)>;

@@ -34,6 +34,13 @@ struct Protocol {
   std::vector<Variable> variables;
   // After a TCP request without an expected reply: half-close and read to the end, or read once.
   bool half_closes = false;
+  Bytes login_refusal;  // Starts the reply to an unknown token of an earlier connection.
+
+  // `reply` may be incomplete.
+  [[nodiscard]] bool is_login_refusal(ByteView reply) const {
+    return !login_refusal.empty() &&
+           (reply.starts_with(login_refusal) || login_refusal.starts_with(reply));
+  }
 };
 
 enum class ReplyMatch : std::uint8_t { Incomplete, Expected, Wrong };

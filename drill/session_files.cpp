@@ -33,6 +33,7 @@ Protocol parse_protocol(const nlohmann::json& toy_description) {
   if (toy_description.at("protocol") == "udp") protocol.transport = Transport::Udp;
   if (toy_description.at("uses_tls").get<bool>()) protocol.transport = Transport::Tls;
   protocol.half_closes = protocol.transport == Transport::Tcp;
+  protocol.login_refusal = parse_bytes(toy_description.at("login_refusal"));
   for (const nlohmann::json& variable : toy_description.at("variables")) {
     protocol.variables.push_back(
         {parse_bytes(variable.at("placeholder")), parse_bytes(variable.at("terminator"))});

@@ -37,6 +37,7 @@ def write_description(directory: Path, toy: Toy, toy_directory: Path) -> None:
         "protocol": toy.protocol,
         "uses_tls": toy.uses_tls,
         "variables": toy.variables,
+        "login_refusal": toy.login_refusal,
         "service_config": format_config(False),
         "patched_service_config": format_config(True),
         "backend_command": toy.get_backend_command(toy_directory),

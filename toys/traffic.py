@@ -91,6 +91,7 @@ class Toy(abc.ABC):
     status_request: bytes
     status_pattern: bytes = rb"STATUS start=\d+ incidents=\d+;"
     variables: tuple[Variable, ...] = ()
+    login_refusal: bytes = b""  # Starts the reply to an unknown token of an earlier connection.
     uses_tls: bool = False
     supports_pipelining: bool = True
     max_connection_count: int = 64  # Further connections may wait until one of these closes.

@@ -27,5 +27,13 @@ TEST(SessionValues, rejects_a_reply_that_differs_outside_the_variables) {
     EXPECT_EQ(values.match_reply("T=<ticket>;ok", reply), ReplyMatch::Wrong) << reply;
 }
 
+TEST(Protocol, takes_only_the_declared_reply_for_a_login_refusal) {
+  const Protocol protocol{.login_refusal = "HTTP/1.1 401 "};
+  EXPECT_TRUE(protocol.is_login_refusal("HTTP/1.1 401 Unauthorized"));
+  EXPECT_TRUE(protocol.is_login_refusal("HTTP/1.1 4"));
+  EXPECT_FALSE(protocol.is_login_refusal("HTTP/1.1 200 OK"));
+  EXPECT_FALSE(Protocol{}.is_login_refusal("HTTP/1.1 401 Unauthorized"));
+}
+
 }  // namespace
 }  // namespace tocsin::drill

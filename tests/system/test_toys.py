@@ -130,6 +130,17 @@ def test_native_client_gets_the_expected_replies_and_delivers_a_variant(toy, tmp
         wait_until(service.has_reached_bug)
 
 
+@pytest.mark.parametrize(
+    "toy", [toy for toy in BASE_BUILDS if toy.login_refusal], ids=lambda toy: toy.name
+)
+def test_unknown_token_gets_the_declared_login_refusal(toy):
+    sessions = toy.build_near_miss_sessions(Random(6))
+    operation = next(e for session in sessions for e in session.exchanges if e.connection_index)
+    session = Session((replace(operation, expected_reply=toy.login_refusal),), "unknown token")
+    with BareService(toy) as service:
+        assert service.run_session(session)[0].startswith(toy.login_refusal)
+
+
 @pytest.mark.parametrize("name", ["docks", "weighbridge", "drivers", "portal"])
 def test_both_clients_report_a_wrong_reply_to_a_request_without_the_token(name, tmp_path):
     toy = TOYS[name]

@@ -49,6 +49,7 @@ TOY = PayrollToy(
     framing="http",
     status_request=web.STATUS_REQUEST,
     variables=(TOKEN,),
+    login_refusal=b"HTTP/1.1 401 ",
     uses_tls=True,
     is_text=True,
     accepts_large_values=True,

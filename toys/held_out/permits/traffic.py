@@ -31,6 +31,7 @@ TOY = PermitsToy(
     verb=b"ISSUE",
     framing="line",
     variables=(TOKEN,),
+    login_refusal=b"ERROR invalid command\n",
     uses_tls=True,
     max_legal_bytes=87,
     control_offset=120,

@@ -35,6 +35,7 @@ class DriversToy(OverflowToy):
     framing: str = "http"
     status_request: bytes = web.STATUS_REQUEST
     variables: tuple[Variable, ...] = (SESSION_ID, CSRF_TOKEN, web.DATE)
+    login_refusal: bytes = b"HTTP/1.1 403 "
     is_text: bool = True
     accepts_large_values: bool = True
 

@@ -47,6 +47,7 @@ TOY = InvoicesToy(
     framing="http",
     status_request=web.STATUS_REQUEST,
     variables=(COOKIE,),
+    login_refusal=b"HTTP/1.1 403 ",
     uses_tls=True,
     is_text=True,
     accepts_large_values=True,

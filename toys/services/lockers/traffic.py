@@ -43,6 +43,7 @@ TOY = LockersToy(
     framing="stream",
     status_request=b"<status/>\0",
     variables=(SESSION_ID,),
+    login_refusal=b"<denied/>",
     accepts_large_values=True,
     max_legal_bytes=256,
     control_offset=264,

@@ -38,6 +38,7 @@ class PortalToy(OverflowToy):
     framing: str = "http"
     status_request: bytes = web.STATUS_REQUEST
     variables: tuple[Variable, ...] = (SESSION_ID,)
+    login_refusal: bytes = b"HTTP/1.1 401 "
     uses_tls: bool = True
     supports_pipelining: bool = False  # cpp-httplib discards input that follows a request.
     is_text: bool = True
