@@ -283,3 +283,17 @@ def test_restart_has_its_checks_before_it_has_all_its_sockets(start_toy):
         return host.get_service_status()["execution_hit_count"] >= 3
 
     wait_until(send_variant)
+
+
+def test_check_keeps_the_handler_of_a_blocked_sigtrap(start_toy):
+    host = start_toy("check_gaps.c", "-DHANDLER=copy_with_blocked_signals")
+    raise_alert(host, b"A" * 200)
+    assert wait_until(lambda: run_session(get_backend_port(host), b"b" * 90)) == [b"OK 1"]
+
+
+@pytest.mark.parametrize("worker", ["run_in_thread", "run_in_child"])
+def test_check_keeps_the_signal_state_of_a_worker(start_toy, worker):
+    host = start_toy("blocked_signals.c", f"-pthread -DRUN_WORKER={worker}")
+    expected = run_session(host.port, b"b" * 90)
+    raise_alert(host, b"A" * 200)
+    assert wait_until(lambda: run_session(get_backend_port(host), b"b" * 90)) == expected

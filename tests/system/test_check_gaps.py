@@ -2,7 +2,6 @@
 
 import pytest
 
-from harness.cluster import wait_until
 from tests.system.execution_filters import wait_for_service
 from tests.system.test_check_accuracy import (
     compile_toy,
@@ -37,12 +36,6 @@ def test_heap_offset_that_a_caller_adds_is_checked(start_toy):
     host = start_toy("heap_offset.c", "-DCOPY=copy_fragment")
     raise_alert(host, b"0000 " + b"A" * 64)
     assert send_trigger(host, b"2064 BBBBBBBB") != [b"OK"]
-
-
-def test_check_keeps_the_handler_of_a_blocked_sigtrap(start_toy):
-    host = start_toy("check_gaps.c", "-DHANDLER=copy_with_blocked_signals")
-    raise_alert(host, b"A" * 200)
-    assert wait_until(lambda: run_session(get_backend_port(host), b"b" * 90)) == [b"OK 1"]
 
 
 def test_library_with_a_random_name_is_checked(start_toy, tmp_path):

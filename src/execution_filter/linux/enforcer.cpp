@@ -9,6 +9,7 @@
 
 #include "execution_filter/linux/module_versions.h"
 #include "execution_filter/linux/patching/runtime_state.h"
+#include "execution_filter/linux/signal_handler_keeper.h"
 #include "execution_filter/linux/stop_analysis.h"
 #include "platform/clock.h"
 #include "platform/linux/io/open_file.h"
@@ -87,31 +88,16 @@ class Enforcer final : public ExecutionFilterEnforcer {
 
   EnforcerResponse handle_event(const TaskEvent& event) override {
     confinement_.observe_event(event);
-    if (!plans_.images) return {};
-    if (event.is_termination()) {
-      tasks_.erase(event.task_id);
-      if (!plans_.failures.empty()) clear_outdated_refusals();
-      return {};
+    const EnforcerResponse response = dispatch_event(event);
+    if (!response.is_consumed) {
+      signal_handlers_.observe_event(event);
+    } else if (event.kind == TaskEventKind::Signal && !response.hit) {
+      signal_handlers_.restore_handler(event, get_task(event.task_id).process_id, confinement_);
     }
-    Task& task = get_task(event.task_id);
-    EnforcerResponse response;
-    if (event.kind == TaskEventKind::Interrupted && task.needs_update()) {
-      update_process(event.task_id, task);
-    } else if (event.is_task_creation()) {
-      add_child(event, task);
-    } else if (event.kind == TaskEventKind::Exec) {
-      if (event.value != event.task_id) tasks_.erase(event.value);
-      task = {task.process_id, std::make_shared<AddressSpace>()};
-      observe_module(event.task_id, task, "exe");
-    } else if (event.kind == TaskEventKind::Seccomp) {
-      response = handle_syscall(event.task_id, task);
-    } else if (event.kind == TaskEventKind::Signal) {
-      response = handle_signal(event, task);
-    }
-    task.seen_update_count = task.space->update_count;
-    task.is_group_stopped = event.kind == TaskEventKind::GroupStop;
     // Any stop cancels an interrupt. A group-stop ends with an Interrupted event by itself.
-    if (task.needs_update() && !task.is_group_stopped) interrupt_task(event.task_id);
+    const auto task = tasks_.find(event.task_id);
+    if (task != tasks_.end() && task->second.needs_update() && !task->second.is_group_stopped)
+      interrupt_task(event.task_id);
     return response;
   }
 
@@ -139,6 +125,33 @@ class Enforcer final : public ExecutionFilterEnforcer {
   }
 
  private:
+  EnforcerResponse dispatch_event(const TaskEvent& event) {
+    if (!plans_.images) return {};
+    if (event.is_termination()) {
+      tasks_.erase(event.task_id);
+      if (!plans_.failures.empty()) clear_outdated_refusals();
+      return {};
+    }
+    Task& task = get_task(event.task_id);
+    EnforcerResponse response;
+    if (event.kind == TaskEventKind::Interrupted && task.needs_update()) {
+      update_process(event.task_id, task);
+    } else if (event.is_task_creation()) {
+      add_child(event, task);
+    } else if (event.kind == TaskEventKind::Exec) {
+      if (event.value != event.task_id) tasks_.erase(event.value);
+      task = {task.process_id, std::make_shared<AddressSpace>()};
+      observe_module(event.task_id, task, "exe");
+    } else if (event.kind == TaskEventKind::Seccomp) {
+      response = handle_syscall(event.task_id, task);
+    } else if (event.kind == TaskEventKind::Signal) {
+      response = handle_signal(event, task);
+    }
+    task.seen_update_count = task.space->update_count;
+    task.is_group_stopped = event.kind == TaskEventKind::GroupStop;
+    return response;
+  }
+
   Task& get_task(int task_id) {
     if (const auto known = tasks_.find(task_id); known != tasks_.end()) return known->second;
     // Threads usually have neighbouring IDs, which saves reading /proc for each of them.
@@ -330,6 +343,7 @@ class Enforcer final : public ExecutionFilterEnforcer {
   std::map<int, Task> tasks_;
   TimePoint update_time_;
   ServiceConfinement confinement_;
+  SignalHandlerKeeper signal_handlers_;
 };
 
 }  // namespace

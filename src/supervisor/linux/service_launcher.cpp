@@ -12,6 +12,7 @@
 #include <csignal>
 #include <cstdlib>
 
+#include "execution_filter/linux/signal_handler_keeper.h"
 #include "platform/linux/confinement/namespaces.h"
 #include "platform/linux/process/ptrace.h"
 #include "platform/local_socket.h"
@@ -100,6 +101,11 @@ Result<SeccompProgram> compile_live_policy(bool translates_port, bool translates
   policy.add_rule(kTraceSyscall, SYS_prctl, {{0, Condition::MaskedEqual, PR_SET_SECCOMP}});
   policy.add_rule(kTraceSyscall, SYS_seccomp,
                   {{1, Condition::AllBitsClear, SECCOMP_FILTER_FLAG_NEW_LISTENER}});
+  // Setting a handler that a check's trap can reset.
+  for (const std::uint64_t signal_number : kCheckSignals) {
+    policy.add_rule(kTraceSyscall, SYS_rt_sigaction,
+                    {{0, Condition::MaskedEqual, signal_number}, {1, Condition::NotEqual, 0}});
+  }
   policy.deny_tracing_bypasses();
   return policy.compile();
 }

@@ -410,7 +410,8 @@ void ServiceRun::handle_seccomp_stop(int task_id, const Registers& registers) {
     exec_calls_by_task_[task_id] = {read_task_link(task_id, "exe"), call->path, call->arguments};
     report_event_(
         ServiceExec{get_current_time(), read_status_number(task_id, "Tgid"), std::move(*call)});
-  } else if (registers.orig_rax != SYS_prctl && registers.orig_rax != SYS_seccomp) {
+  } else if (registers.orig_rax != SYS_prctl && registers.orig_rax != SYS_seccomp &&
+             registers.orig_rax != SYS_rt_sigaction) {
     handle_bind_or_listen(task_id, registers);
   }
 }

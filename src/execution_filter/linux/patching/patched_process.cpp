@@ -150,7 +150,8 @@ class PatchedProcess::Mapper {
 
   // Returns std::nullopt without running a call that the task's own seccomp filter forbids.
   std::optional<std::int64_t> inject_call(const SystemCall& call) {
-    if (syscall_address_ == 0) syscall_address_ = find_syscall_instruction();
+    if (syscall_address_ == 0)
+      syscall_address_ = find_syscall_instruction(task_id_, modules_.get_mappings());
     if (!confinement_.allows_call(task_id_, call, syscall_address_)) return std::nullopt;
     if (!injector_) injector_.emplace(task_id_, syscall_address_);
     return injector_->run_syscall(call);
@@ -186,21 +187,6 @@ class PatchedProcess::Mapper {
   void disable_huge_pages(std::uint64_t address, std::uint64_t length) {
     if (is_kernel_at_least("6.8")) return;
     std::ignore = inject_call({SYS_madvise, {address, length, MADV_NOHUGEPAGE}});
-  }
-
-  [[nodiscard]] std::uint64_t find_syscall_instruction() const {
-    const std::vector<MemoryMapping>& mappings = modules_.get_mappings();
-    // NOLINTNEXTLINE(modernize-loop-convert): clang-tidy 14 cannot parse std::views::reverse.
-    for (auto mapping = mappings.rbegin(); mapping != mappings.rend(); ++mapping) {
-      if (!mapping->is_executable || mapping->path.empty()) continue;
-      for (std::uint64_t page = mapping->end; page > mapping->start;) {
-        page -= kPageSize;
-        const std::size_t index =
-            read_task_memory(task_id_, page, kPageSize).find(kSyscallInstruction);
-        if (index != Bytes::npos) return page + index;
-      }
-    }
-    return 0;
   }
 
   int task_id_;

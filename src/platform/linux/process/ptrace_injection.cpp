@@ -88,6 +88,21 @@ std::int64_t SyscallInjector::run_syscall(const SystemCall& call) {
   }
 }
 
+std::uint64_t find_syscall_instruction(int task_id, const std::vector<MemoryMapping>& mappings) {
+  constexpr std::uint64_t kPageBytes = 4096;
+  // NOLINTNEXTLINE(modernize-loop-convert): clang-tidy 14 cannot parse std::views::reverse.
+  for (auto mapping = mappings.rbegin(); mapping != mappings.rend(); ++mapping) {
+    if (!mapping->is_executable || mapping->path.empty()) continue;
+    for (std::uint64_t page = mapping->end; page > mapping->start;) {
+      page -= kPageBytes;
+      const std::size_t index =
+          read_task_memory(task_id, page, kPageBytes).find(kSyscallInstruction);
+      if (index != Bytes::npos) return page + index;
+    }
+  }
+  return 0;
+}
+
 bool overwrite_task_memory(int task_id, std::uint64_t address, ByteView content) {
   constexpr std::size_t kWordBytes = sizeof(std::uint64_t);
   // The file is faster for more than a few words, but /proc may be read-only.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "platform/linux/process/procfs.h"
 #include "platform/linux/process/ptrace.h"
 
 // Changes the address space of a stopped tracee.
@@ -33,6 +34,10 @@ class SyscallInjector {
   bool has_taken_child_signal_ = false;
   bool has_suppressed_stop_signal_ = false;
 };
+
+// Returns the address of a `syscall` instruction in one of the task's `mappings`, or 0.
+[[nodiscard]] std::uint64_t find_syscall_instruction(int task_id,
+                                                     const std::vector<MemoryMapping>& mappings);
 
 // Writes private memory, whatever its protection. Returns false unless every byte was written.
 // It rewrites whole words, so no running thread may change the neighbouring bytes.
