@@ -10,6 +10,6 @@ Found by independent model testers at a488f1a: `translated_number_blocks_benign`
 
 **Cost.** At least one more isolated run for each request of a connection with such a number. For a clean address with a long history that run omits the history, until a variant has passed.
 
-**Open.** The verifier, which decides for a bug without an execution filter, still tries the translated reading first. Expected failure: `test_repeated_quantity_is_served_for_a_bug_without_an_execution_filter`.
+**Open.** The verifier, which decides for a bug without an execution filter, still tries the translated reading first. No fix is safe. Take a live reply of 240 and a replica's of 400. A service that copies `n` bytes and one that copies `n + 400 - reply` behave identically in every replica, but the client's 240 is harmless in the first and an overflow in the second. Without a live check, serving the first gives a variant control of the second (`test_repeated_number_that_overflows_only_with_live_data_is_blocked`). Expected failure: `test_repeated_quantity_is_served_for_a_bug_without_an_execution_filter`.
 
 **Tests.** `test_quantities_are_screened_as_the_client_sent_them`, `test_variants_are_blocked_if_they_repeat_a_number_or_need_a_login`, `Guesses`.

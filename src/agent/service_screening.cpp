@@ -30,7 +30,8 @@ Result<FileDescriptor> ServiceScreening::start_screener(const OpaqueReplicaSpec&
 
 screening_wire::Setup ServiceScreening::make_setup() const {
   const ExecutionFilterSet enabled = catalog_.get_execution_filters();
-  const ExecutionFilterSet all = catalog_.get_execution_filters(/*includes_disabled=*/true);
+  ExecutionFilterSet all = catalog_.get_execution_filters(/*includes_disabled=*/true);
+  all.breakpoints = setup_breakpoints_;
   screening_wire::Setup setup;
   setup.set_execution_filters(encode_execution_filter_set(all));
   for (const auto& [bug_id, filter] : all.filters) {
@@ -41,12 +42,17 @@ screening_wire::Setup ServiceScreening::make_setup() const {
 
 void ServiceScreening::update_guard() {
   const std::uint64_t fingerprint = catalog_.get_execution_fingerprint();
-  if (std::exchange(setup_fingerprint_, fingerprint) != fingerprint)
-    guard_.discard_verdicts(service_);
   const BugProtection protection = catalog_.get_weakest_protection();
+  std::vector<BugBreakpoint> breakpoints;
+  if (protection == BugProtection::None) breakpoints = catalog_.list_breakpoints();
+  if (std::exchange(setup_fingerprint_, fingerprint) != fingerprint ||
+      (!breakpoints.empty() && breakpoints != setup_breakpoints_)) {
+    setup_breakpoints_ = breakpoints;
+    guard_.discard_verdicts(service_);
+  }
   guard_.set_screening_policy(
       service_, {protection == BugProtection::Covered, protection >= BugProtection::Checked,
-                 !bypass_description_.empty()});
+                 !bypass_description_.empty(), !breakpoints.empty()});
 }
 
 void ServiceScreening::set_bypass_description(std::string description) {
