@@ -3,12 +3,18 @@
 #include <algorithm>
 #include <cctype>
 #include <cstdint>
+#include <functional>
+#include <string>
 #include <vector>
 
 #include "common/bytes.h"
+#include "sandbox/replay_outcome.h"
 #include "sandbox/replica_settings.h"
 
 namespace tocsin {
+
+// Returns false for a call whose program the client names, in a replay of `input`.
+using HelperSelector = std::function<bool(const ObservedExec& call, const Bytes& input)>;
 
 // What a sandbox substitutes for the surroundings of the live service in one replay. The defaults
 // take input as far as possible, so the verifier repeats a proof under the other values.
@@ -17,6 +23,11 @@ struct ReplayConditions {
   // bit also covers the later programs.
   std::uint8_t helper_failure_mask = 0;
   Bytes helper_output;  // What each skipped program that succeeds writes to its standard output.
+  // On Linux: the exec call of a skipped program with this file name fails with ENOENT.
+  std::string absent_program_name;
+  // If set, no program is skipped: a selected program of the system runs, and any other ends the
+  // replay. See ReplayOutcome::has_unknown_helper_result and ReplayBackend::select_helpers.
+  HelperSelector helper_selector;
   // The client's address is kRemoteClientAddress instead of 127.0.0.1.
   bool is_client_remote = false;
   // A task that has changed from root to another user cannot open files that this user cannot.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bitset>
+#include <filesystem>
 #include <numeric>
 #include <set>
 
@@ -118,10 +119,11 @@ struct ClientRange {
   std::size_t end = 0;
 };
 
-// A suffix such as "-report.exe" leaves a client only the service's own programs, unless it can
-// name another directory.
+// A suffix such as "-report" leaves a client only the service's own programs, unless it can name
+// another directory. On Windows every program has an extension, so that alone confines nothing.
 bool has_confining_suffix(const std::string& name, ClientRange range) {
-  return range.end != name.size() && range.end != name.rfind('.') &&
+  constexpr bool kHasExtensions = std::filesystem::path::preferred_separator == '\\';
+  return range.end != name.size() && !(kHasExtensions && range.end == name.rfind('.')) &&
          find_parent_reference(name, range.begin) == std::string::npos;
 }
 
@@ -256,8 +258,13 @@ std::optional<CandidateViolation> find_chosen_program(const Trace& trace, const 
     const std::size_t first_client_index =
         std::ranges::find_if(name.offsets, is_free) - name.offsets.begin();
     if (!may_choose_program(observed, name, first_client_index, policy)) continue;
-    CandidateViolation candidate = make_exec_candidate(
-        observed, flat_call, names, name, {first_client_index, name.text.size()}, input, policy);
+    ClientRange range{first_client_index, name.text.size()};
+    while (!flat_call[name.offsets[range.end - 1]].expression) --range.end;
+    CandidateViolation candidate =
+        make_exec_candidate(observed, flat_call, names, name, range, input, policy);
+    const bool has_service_prefix = !flat_call[name.offsets.front()].expression;
+    if (has_service_prefix && !candidate.is_injected && has_confining_suffix(name.text, range))
+      continue;
     candidate.condition_count = call.condition_count;
     return candidate;
   }

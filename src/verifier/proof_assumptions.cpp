@@ -22,6 +22,7 @@ constexpr std::size_t kMaxRepetitionCount = 16;
 constexpr std::size_t kMinStubWordBytes = 3;
 // A shorter word is a key or a login, and not the value that overflows.
 constexpr std::size_t kMinOverflowingWordBytes = 32;
+constexpr std::size_t kMaxNamePrefixBytes = 64;
 constexpr std::size_t kMaxStubWordBytes = 64;
 constexpr std::size_t kMaxStubWordCount = 16;
 
@@ -73,23 +74,68 @@ class AssumptionSearch {
         observation_.outcome.end != ReplayEnd::HardeningAbort) {
       return std::nullopt;
     }
-    for (const auto step : {&AssumptionSearch::test_privileges, &AssumptionSearch::test_helpers,
-                            &AssumptionSearch::test_stubs}) {
+    TOCSIN_ASSIGN_OR_RETURN(runs_helpers, select_service_helpers());
+    if (runs_helpers) {
+      Assumption assumption = run_tests(&AssumptionSearch::test_real_helpers);
+      replayer_.select_helpers({});
+      if (!assumption || !has_unknown_helper_result_) return assumption;
+    }
+    return run_tests(&AssumptionSearch::test_skipped_helpers);
+  }
+
+ private:
+  Assumption run_tests(Assumption (AssumptionSearch::*test_helpers)()) {
+    for (const auto step :
+         {test_helpers, &AssumptionSearch::test_privileges, &AssumptionSearch::test_stubs}) {
       if (Assumption assumption = (this->*step)(); !assumption || *assumption) return assumption;
     }
     return std::nullopt;
   }
 
- private:
+  [[nodiscard]] bool has_challenged_name(const ObservedExec& call) const {
+    return proof_.program &&
+           std::ranges::count(find_program_names(call.path, call.arguments),
+                              proof_.program->challenged_name, &SourceText::text) > 0;
+  }
+
+  // Lets the skipped programs run in later replays, unless the client names one of them.
+  Result<bool> select_service_helpers() {
+    if (proof_.skipped_programs.empty()) return false;
+    if (!proof_.program) {
+      Observation calls{observation_.script, observation_.input};
+      calls.candidates = find_native_candidates({.exec_calls = observation_.outcome.exec_calls},
+                                                observation_.input, replayer_.get_call_policy());
+      TOCSIN_ASSIGN_OR_RETURN(challenge,
+                              challenge_candidates(replayer_, calls, {}, kMaxChallengeRunCount));
+      if (challenge) return false;
+    }
+    return replayer_.select_helpers(
+        [this](const ObservedExec& call, const Bytes&) { return !has_challenged_name(call); });
+  }
+
+  Assumption test_real_helpers() {
+    TOCSIN_ASSIGN_OR_RETURN(is_repeated, repeat_violation({}));
+    if (is_repeated) return std::nullopt;
+    return fmt::format("the result of program=\"{}\", which is another one when it runs",
+                       escape_bytes(proof_.skipped_programs.back(), 80));
+  }
+
   Result<bool> repeat_violation(ReplayConditions conditions) {
-    TOCSIN_ASSIGN_OR_RETURN(
-        outcome, replayer_.replay_script(
-                     script_, {.watch = proof_.watch, .conditions = std::move(conditions)}));
+    const bool inspects_heap = proof_.watch && proof_.watch->region == SlotWatch::Region::Heap;
+    TOCSIN_ASSIGN_OR_RETURN(outcome, replayer_.replay_script(script_, {inspects_heap, proof_.watch,
+                                                                       std::move(conditions)}));
+    if (has_violation(outcome)) return true;
+    // A helper's real output can move the damage, so only a harmless run shows a refusal.
+    has_unknown_helper_result_ |= outcome.has_unknown_helper_result || outcome.signal_number != 0 ||
+                                  !outcome.damaged_slots.empty();
+    return false;
+  }
+
+  [[nodiscard]] bool has_violation(const ReplayOutcome& outcome) const {
     if (proof_.program) {
       return std::ranges::any_of(outcome.exec_calls, [&](const ObservedExec& call) {
-        const std::vector<SourceText> names = find_program_names(call.path, call.arguments);
         return call.code_location == proof_.program->call.code_location &&
-               std::ranges::count(names, proof_.program->challenged_name, &SourceText::text) > 0;
+               has_challenged_name(call);
       });
     }
     if (proof_.watch) return outcome.write.has_value();
@@ -177,14 +223,38 @@ class AssumptionSearch {
     return !changed_indices.empty();
   }
 
-  Assumption test_helpers() {
+  // Returns the file name of a skipped program if the bytes that overflow are a part of it. No
+  // installed program has such a name.
+  Result<std::string> find_overflowing_program_name() {
+    if (proof_.program) return "";
+    TOCSIN_ASSIGN_OR_RETURN(outcome, replayer_.replay_script(script_));
+    const Bytes input = concatenate_messages(script_.messages);
+    const std::size_t part_bytes = std::min(kMinOverflowingWordBytes, input.size() / 2 + 1);
+    for (const ObservedExec& call : outcome.exec_calls) {
+      const Bytes name = call.is_skipped ? get_file_name(call.path) : "";
+      if (has_changed_bytes(name, input, observation_.input)) return name;
+      for (std::size_t offset = 0;
+           proof_.challenge.messages.empty() && offset + part_bytes <= name.size() &&
+           offset < kMaxNamePrefixBytes;
+           ++offset) {
+        if (input.find(name.substr(offset, part_bytes)) != Bytes::npos) return name;
+      }
+    }
+    return "";
+  }
+
+  Assumption test_skipped_helpers() {
     const std::size_t count = proof_.skipped_programs.size();
     if (count == 0) return std::nullopt;
     TOCSIN_ASSIGN_OR_RETURN(is_interface, is_command_interface());
     // Any other helper succeeds for the exploit if it does for a benign request.
     TOCSIN_ASSIGN_OR_RETURN(may_refuse, is_interface ? Result<bool>(true) : reaches_helper());
     std::vector<ReplayConditions> alternatives;
-    if (may_refuse) alternatives.push_back({.helper_failure_mask = UINT8_MAX});
+    if (may_refuse) {
+      alternatives.push_back({.helper_failure_mask = UINT8_MAX});
+      TOCSIN_ASSIGN_OR_RETURN(name, find_overflowing_program_name());
+      if (!name.empty()) alternatives.push_back({.absent_program_name = std::move(name)});
+    }
     // Without a challenge, the empty output and not the input may have caused the overflow.
     for (const ByteView output : kHelperOutputs) {
       if (may_refuse || proof_.challenge.messages.empty())
@@ -258,6 +328,7 @@ class AssumptionSearch {
   const Observation& observation_;
   const Proof& proof_;
   const ReplayScript& script_;  // It shows the violation natively.
+  bool has_unknown_helper_result_ = false;
 };
 
 }  // namespace

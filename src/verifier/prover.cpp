@@ -284,6 +284,15 @@ Result<std::optional<Proof>> prove_violation(Replayer& replayer, Observation& ob
   return proof;
 }
 
+bool has_claimed_argument(const Observation& observation, InputRange range) {
+  const ByteView input = observation.input;
+  const ByteView claimed =
+      input.substr(std::min(range.begin, input.size()), range.end - range.begin);
+  return std::ranges::any_of(observation.outcome.exec_calls, [&](const ObservedExec& call) {
+    return flatten_exec_call(call.path, call.arguments).find(claimed) != Bytes::npos;
+  });
+}
+
 Result<std::optional<Proof>> prove_checked_program(Replayer& replayer, const ReplayScript& script,
                                                    Observation& observation, const Claim& claim,
                                                    const KnownBugs& known_bugs) {
@@ -306,6 +315,41 @@ Result<std::optional<Proof>> prove_checked_program(Replayer& replayer, const Rep
     if (!proof) return proof;
   }
   return std::nullopt;
+}
+
+Result<std::optional<Proof>> prove_with_real_helpers(Replayer& replayer, const ReplayScript& script,
+                                                     Observation& observation,
+                                                     const ProofRequest& request,
+                                                     const KnownBugs& known_bugs) {
+  const auto is_service_call = [&policy = replayer.get_call_policy()](const ObservedExec& call,
+                                                                      const Bytes& input) {
+    return find_native_candidates({.exec_calls = {call}}, input, policy).empty();
+  };
+  // A patched build passes the program's name as an ordinary argument.
+  const auto is_ordinary_argument = [&](std::optional<ViolationType> type, InputRange range) {
+    return type == ViolationType::FunctionArgument && observation.candidates.empty() &&
+           has_claimed_argument(observation, range);
+  };
+  if (is_ordinary_argument(request.claim.type, request.claim.range) ||
+      std::ranges::none_of(observation.outcome.exec_calls, &ObservedExec::is_skipped) ||
+      !replayer.select_helpers(is_service_call))
+    return std::nullopt;
+  const auto find_proof = [&]() -> OptionalProof {
+    TOCSIN_ASSIGN_OR_RETURN(other, replayer.observe_script(script, /*inspects_heap=*/true));
+    other.has_restored_secrets = observation.has_restored_secrets;
+    TOCSIN_ASSIGN_OR_RETURN(
+        proof, prove_violation(replayer, other,
+                               {request.claim, TracingPolicy::Never, request.is_confirmed_live},
+                               known_bugs));
+    // An origin raises no alert that receivers would refute.
+    if (!proof || (!request.claim.type && is_ordinary_argument(proof->bug.type, proof->range)))
+      return std::nullopt;
+    observation = std::move(other);
+    return proof;
+  };
+  OptionalProof proof = find_proof();
+  if (!proof || !*proof) replayer.select_helpers({});
+  return proof;
 }
 
 void complete_violation(Replayer& replayer, const ReplayScript& script, Proof& proof) {

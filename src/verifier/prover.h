@@ -52,6 +52,9 @@ struct ProofRequest {
                                                            const ProofRequest& request,
                                                            const KnownBugs& known_bugs);
 
+// Whether these bytes of the input have reached an exec call, so that nothing has stopped them.
+[[nodiscard]] bool has_claimed_argument(const Observation& observation, InputRange range);
+
 // For input that has run no program in a replica: proves that it chooses one which the service
 // looks up first. After a proof, `observation` is replaced and
 // ReplayBackend::set_program_assumption stays set for the rest of the job.
@@ -60,6 +63,15 @@ struct ProofRequest {
                                                                  Observation& observation,
                                                                  const Claim& claim,
                                                                  const KnownBugs& known_bugs);
+
+// For input that has no proof while its helpers are skipped: proves a violation that needs their
+// real status or output. After a proof, `observation` is replaced and Replayer::select_helpers
+// stays set for the rest of the job.
+[[nodiscard]] Result<std::optional<Proof>> prove_with_real_helpers(Replayer& replayer,
+                                                                   const ReplayScript& script,
+                                                                   Observation& observation,
+                                                                   const ProofRequest& request,
+                                                                   const KnownBugs& known_bugs);
 
 // Adds the write that an execution filter needs, where the proof itself did without it.
 void complete_violation(Replayer& replayer, const ReplayScript& script, Proof& proof);

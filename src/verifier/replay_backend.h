@@ -66,6 +66,9 @@ class ReplayBackend {
   // While it is set, an absent program that the input names passes access and stat in native runs
   // and trials. Returns false if the back end cannot do that.
   virtual bool set_program_assumption(ProgramAssumption /*assumption*/) { return false; }
+  // Sets ReplayConditions::helper_selector for all later native runs and trials. Returns false if
+  // the back end cannot run unlisted helpers.
+  virtual bool select_helpers(const HelperSelector& /*selector*/) { return false; }
   [[nodiscard]] virtual const ServiceProfile& get_profile() const = 0;
   [[nodiscard]] virtual const ReplicaSettings& get_settings() const = 0;
 };

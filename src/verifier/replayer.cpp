@@ -22,21 +22,29 @@ bool shows_nothing(const ReplayOutcome& outcome) {
 Result<ReplayOutcome> Replayer::replay_script(const ReplayScript& script, const RunProbes& probes) {
   const ReplayBudget& budget = kReplayBudgets.at(settings_.budget_level);
   const Duration max_cpu_limit = backend_.get_settings().limits.replay_cpu_limit;
-  // A watch follows a run that showed damage, and each of its hits costs a stop.
+  // A watch follows a run that showed damage, and each of its hits costs a stop. So does each
+  // syscall of a helper.
   const Duration allowance = kProbeCostFactor * backend_.get_profile().probe_cpu_time +
-                             (probes.watch ? kWatchAllowance : Duration());
+                             (probes.watch || runs_helpers_ ? kWatchAllowance : Duration());
   const auto extend_limit = [&](Duration limit) {
     return limit + std::min(allowance, Duration::max() - limit);
   };
   RunLimits limits{std::min(extend_limit(budget.native_cpu_limit), max_cpu_limit),
                    extend_limit(budget.work_limit), settings_.use_low_priority};
   limits.limits_sleep = settings_.is_check;
-  if (settings_.is_check && settings_.budget_level == 0 && !probes.watch) {
+  if (settings_.is_check && settings_.budget_level == 0 && !probes.watch && !runs_helpers_) {
     limits.stall_limit = get_stall_limit(backend_.get_profile().probe_cpu_time,
                                          count_session_bytes(script.messages));
   }
   ++statistics_.native_run_count;
   TOCSIN_ASSIGN_OR_RETURN(outcome, backend_.replay_script(script, probes, limits));
+  // An expensive helper must not delay a proof that holds without it.
+  if (runs_helpers_ && (outcome.end == ReplayEnd::Timeout ||
+                        outcome.end == ReplayEnd::LimitExceeded || outcome.has_skipped_sleep)) {
+    outcome.has_unknown_helper_result = true;
+    if (outcome.end != ReplayEnd::Timeout || settings_.budget_level + 1 == kReplayBudgets.size())
+      return outcome;
+  }
   if (outcome.end == ReplayEnd::Timeout ||
       (outcome.end == ReplayEnd::LimitExceeded && limits.cpu_limit < max_cpu_limit)) {
     return report_exceeded_budget(outcome.detail);

@@ -47,7 +47,17 @@ class Replayer {
 
   void begin_job(const ReplaySettings& settings) {
     settings_ = settings;
+    reset_assumptions();
+  }
+  void reset_assumptions() {
     backend_.set_program_assumption(ProgramAssumption::None);
+    select_helpers({});
+  }
+  // See ReplayBackend::select_helpers. While a selector is set, a run that exceeds a limit of the
+  // replica has an unknown helper result.
+  bool select_helpers(const HelperSelector& selector) {
+    runs_helpers_ = backend_.select_helpers(selector) && selector;
+    return runs_helpers_;
   }
   [[nodiscard]] const ReplayStatistics& get_statistics() const { return statistics_; }
   [[nodiscard]] ReplayStatistics take_statistics() { return std::exchange(statistics_, {}); }
@@ -73,6 +83,7 @@ class Replayer {
   CallPolicy call_policy_;
   ReplaySettings settings_;
   ReplayStatistics statistics_;
+  bool runs_helpers_ = false;
 };
 
 }  // namespace tocsin

@@ -19,16 +19,6 @@ std::string describe_refutation(const Observation& observation) {
                      to_string(observation.outcome.end));
 }
 
-// Whether the claimed bytes have reached an exec call, so that no lookup has stopped them.
-bool has_claimed_argument(const Observation& observation, const Claim& claim) {
-  const ByteView input = observation.input;
-  const ByteView claimed =
-      input.substr(std::min(claim.range.begin, input.size()), claim.range.end - claim.range.begin);
-  return std::ranges::any_of(observation.outcome.exec_calls, [&](const ObservedExec& call) {
-    return flatten_exec_call(call.path, call.arguments).find(claimed) != Bytes::npos;
-  });
-}
-
 Result<Verification> verify_script(Replayer& replayer, const ReplayScript& script,
                                    const ProofRequest& request, const KnownBugs& known_bugs,
                                    bool has_restored_secrets = false) {
@@ -38,10 +28,15 @@ Result<Verification> verify_script(Replayer& replayer, const ReplayScript& scrip
   observation.has_restored_secrets = has_restored_secrets;
   TOCSIN_ASSIGN_OR_RETURN(proof, prove_violation(replayer, observation, request, known_bugs));
   if (!proof && !has_restored_secrets && request.claim.type == ViolationType::FunctionArgument &&
-      observation.candidates.empty() && !has_claimed_argument(observation, request.claim) &&
+      observation.candidates.empty() && !has_claimed_argument(observation, request.claim.range) &&
       observation.outcome.end == ReplayEnd::Completed) {
     TOCSIN_ASSIGN_OR_RETURN(other_proof, prove_checked_program(replayer, script, observation,
                                                                request.claim, known_bugs));
+    proof = std::move(other_proof);
+  }
+  if (!proof && request.claim.type) {
+    TOCSIN_ASSIGN_OR_RETURN(
+        other_proof, prove_with_real_helpers(replayer, script, observation, request, known_bugs));
     proof = std::move(other_proof);
   }
   CheckResult result{.verdict = Verdict::Refuted, .description = describe_refutation(observation)};

@@ -12,6 +12,13 @@
 namespace tocsin {
 namespace {
 
+// Each run with real helpers costs a new replica.
+constexpr std::size_t kMaxHelperAttemptCount = 4;
+
+bool is_unanswered(const ReplayScript& script) {
+  return script.recorded_replies.empty() || script.recorded_replies.back().empty();
+}
+
 class CandidateAnalysis {
  public:
   CandidateAnalysis(Replayer& replayer, const AnalysisRequest& request, const KnownBugs& known_bugs,
@@ -22,7 +29,7 @@ class CandidateAnalysis {
         minimisation_timeout_(minimisation_timeout) {}
 
   Result<> analyse_candidate(std::size_t index, AnalysisResult& result) {
-    replayer_.get_backend().set_program_assumption(ProgramAssumption::None);
+    replayer_.reset_assumptions();
     TOCSIN_ASSIGN_OR_RETURN(
         observation, replayer_.observe_script(request_.candidates[index], /*inspects_heap=*/true));
     const std::set<Bytes> signatures = list_unexplained_signatures(observation, result);
@@ -41,9 +48,22 @@ class CandidateAnalysis {
                                              known_bugs_));
       proof = std::move(other_proof);
     }
+    const bool has_skipped_helper =
+        std::ranges::any_of(observation.outcome.exec_calls, &ObservedExec::is_skipped);
+    const bool may_hide_crash = has_skipped_helper && is_unanswered(request_.candidates[index]);
+    if (!proof && has_skipped_helper && helper_attempt_count_ < kMaxHelperAttemptCount &&
+        (request_.follows_crash ? may_hide_crash : lacks_named_program(observation))) {
+      ++helper_attempt_count_;
+      TOCSIN_ASSIGN_OR_RETURN(
+          other_proof, prove_with_real_helpers(replayer_, request_.candidates[index], observation,
+                                               {}, known_bugs_));
+      proof = std::move(other_proof);
+    }
     const bool is_refused =
         proof && was_refused_live(request_.candidates[index], observation, *proof);
-    if (is_refused ||
+    const bool awaits_crash =
+        !proof && may_hide_crash && request_.executed_programs && !request_.follows_crash;
+    if (is_refused || awaits_crash ||
         (observation.assumption && !replayer_.get_backend().get_settings().backend_stubs.empty()))
       result.unconfirmed_indices.push_back(index);
     if (is_refused) return {};
@@ -226,6 +246,7 @@ class CandidateAnalysis {
   const KnownBugs& known_bugs_;
   Duration minimisation_timeout_;
   std::optional<Proof> proof_;
+  std::size_t helper_attempt_count_ = 0;
 };
 
 }  // namespace

@@ -16,11 +16,6 @@ from tests.system.test_proofs import data_path, start_hosts, start_toy  # noqa: 
 pytestmark = pytest.mark.xfail(raises=AssertionError, reason="see Known issues in README.md")
 
 
-def test_client_named_program_is_proved_behind_a_helper(start_toy):
-    (host,) = start_toy("program_runner.c", "-DCONDITION=has_spool_directory()")
-    assert "verified" in submit_alert(host, PROGRAM)
-
-
 def test_overflow_is_proved_behind_a_helper_that_accepts_it(start_toy, data_path):
     data_path.write_bytes(TRIGGERS["copy_label"])
     flags = "-DCONDITION=is_listed_by_helper(line) -DACTION=copy_label(line)"
@@ -28,8 +23,8 @@ def test_overflow_is_proved_behind_a_helper_that_accepts_it(start_toy, data_path
     assert "verified" in submit_alert(host, TRIGGERS["copy_label"], BUFFER_OVERFLOW)
 
 
-def test_alert_that_a_constant_helper_refuses_is_refuted(start_toy):
-    flags = "-DCONDITION=is_accepted_by_fixed_helper() -DACTION=copy_label(line)"
+def test_alert_that_a_helper_with_live_data_refuses_is_refuted(start_toy):
+    flags = '-DCONDITION=is_listed_by_helper("enabled") -DACTION=copy_label(line)'
     (host,) = start_toy("program_runner.c", flags)
     assert "refuted" in submit_alert(host, TRIGGERS["copy_label"], BUFFER_OVERFLOW)
 

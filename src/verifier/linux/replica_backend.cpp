@@ -33,6 +33,7 @@ Result<ReplayOutcome> ReplicaBackend::replay_script(const ReplayScript& script,
   options.watch = probes.watch;
   options.inspects_heap = probes.inspects_heap;
   options.conditions = probes.conditions;
+  options.conditions.helper_selector = helper_selector_;
   options.limits_sleep = limits.limits_sleep;
   options.skips_long_sleeps = true;
   options.program_assumption = program_assumption_;
@@ -59,9 +60,11 @@ Result<ExecutionFilter> ReplicaBackend::derive_execution_filter(const Violation&
   const auto run_trial = [&](const ReplayScript& input,
                              StopHandler* handler) -> Result<ReplayOutcome> {
     TOCSIN_ASSIGN_OR_RETURN(replica, acquire_replica(ReplicaUse::Final));
-    return replica.replay_script(input, {.stop_handler = handler,
-                                         .program_assumption = program_assumption_,
-                                         .skips_long_sleeps = true});
+    ReplayOptions options{.stop_handler = handler,
+                          .program_assumption = program_assumption_,
+                          .skips_long_sleeps = true};
+    options.conditions.helper_selector = helper_selector_;
+    return replica.replay_script(input, options);
   };
   return tocsin::derive_execution_filter(violation, images_,
                                          {script, get_settings().probe_request, run_trial});

@@ -24,6 +24,10 @@ class ReplicaBackend final : public ReplayBackend {
                                                      bool includes_mapped_files) override;
   bool is_only_caller(const CallFrame& caller, const CallFrame& callee) override;
   [[nodiscard]] std::vector<Bytes> list_private_texts() const override;
+  bool select_helpers(const HelperSelector& selector) override {
+    helper_selector_ = selector;
+    return true;
+  }
   bool set_program_assumption(ProgramAssumption assumption) override {
     program_assumption_ = assumption;
     return true;
@@ -49,6 +53,7 @@ class ReplicaBackend final : public ReplayBackend {
   ReplicaPool& replicas_;
   const std::shared_ptr<BuildImages> images_ = std::make_shared<BuildImages>(replicas_.get_spec());
   std::optional<bool> can_load_libraries_;
+  HelperSelector helper_selector_;
   ProgramAssumption program_assumption_ = ProgramAssumption::None;
   std::string replica_error_;
   ServiceProfile profile_;

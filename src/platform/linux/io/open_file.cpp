@@ -62,6 +62,18 @@ Result<FileDescriptor> open_regular_file(const Path& path) {
   return file;
 }
 
+Result<FileDescriptor> create_new_file(const Path& directory, const std::string& name,
+                                       unsigned mode) {
+  const FileDescriptor parent(
+      open(directory.c_str(), O_PATH | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+  if (!parent.is_valid()) return make_system_error("cannot open directory={}", directory.string());
+  FileDescriptor file(
+      openat(parent.get(), name.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode));
+  if (!file.is_valid())
+    return make_system_error("cannot create path={}", (directory / name).string());
+  return file;
+}
+
 Result<FileDescriptor> create_memory_file(ByteView content) {
   FileDescriptor file(memfd_create("tocsin", MFD_CLOEXEC));
   if (!file.is_valid() || fcntl(file.get(), F_SETFL, O_APPEND) != 0) {

@@ -22,6 +22,9 @@ namespace tocsin {
 
 // Opens for reading. Fails, without blocking, on a FIFO, socket, device or directory.
 [[nodiscard]] Result<FileDescriptor> open_regular_file(const Path& path);
+// Opens for writing. Fails if `name` exists, or if the last component of `directory` is a symlink.
+[[nodiscard]] Result<FileDescriptor> create_new_file(const Path& directory, const std::string& name,
+                                                     unsigned mode);
 // Returns an anonymous file in append mode.
 [[nodiscard]] Result<FileDescriptor> create_memory_file(ByteView content);
 // Reads up to max_bytes from `offset` without moving the file position.

@@ -3,6 +3,7 @@
 #include "platform/linux/confinement/namespaces.h"
 #include "platform/linux/io/open_file.h"
 #include "platform/linux/process/process_control.h"
+#include "sandbox/linux/confinement/system_files.h"
 #include "sandbox/pages.h"
 
 namespace tocsin {
@@ -210,6 +211,7 @@ Result<> enter_replica_root(const ReplicaSpec& spec, RootPurpose purpose) {
   TOCSIN_RETURN_IF_ERROR(isolate_mount_propagation());
   TOCSIN_RETURN_IF_ERROR(mount_tmpfs(kStagingDirectory, "mode=755"));
   TOCSIN_RETURN_IF_ERROR(add_devices());
+  if (purpose == RootPurpose::PoolOwner) SystemFiles::mount_directories(kStagingDirectory);
   TOCSIN_RETURN_IF_ERROR(add_directories(spec, purpose));
   for (const auto& [path, file] : spec.files) {
     if (file.role != FileRole::Seed) TOCSIN_RETURN_IF_ERROR(add_file(spec, path, file));

@@ -9,6 +9,7 @@
 #include "sandbox/linux/checkpoint/checkpoint.h"
 #include "sandbox/linux/confinement/failure_log.h"
 #include "sandbox/linux/confinement/sandbox_init.h"
+#include "sandbox/linux/confinement/system_files.h"
 #include "sandbox/linux/replay/blocked_tasks.h"
 #include "sandbox/linux/replay/replica.h"
 #include "sandbox/linux/replay/task_table.h"
@@ -23,6 +24,7 @@ struct SandboxContext {
   FileDescriptor launcher_socket;  // Set if the pool's owner is confined.
   SignalReceiver child_signals;
   StackUnwinder unwinder;
+  SystemFiles system_files{};
 
   std::uint64_t event_generation = 0;  // Changes whenever there may be a new task event.
   bool has_restored_replica = false;

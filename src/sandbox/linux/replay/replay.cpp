@@ -1,6 +1,7 @@
 #include "sandbox/linux/replay/replay.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "platform/clock.h"
 #include "platform/linux/process/cpu_affinity.h"
@@ -31,7 +32,10 @@ class Replay final : public InputSource {
                 sandbox.get_server_endpoint(), script, options.half_close,
                 options.conditions.is_client_remote),
         idle_policy_(sandbox.get_initial_waits()),
-        monitor_(sandbox, ViolationMonitor::Detail::Full, options.conditions) {
+        monitor_(sandbox, ViolationMonitor::Detail::Full, options.conditions,
+                 options.conditions.helper_selector
+                     ? std::accumulate(script.messages.begin(), script.messages.end(), Bytes())
+                     : Bytes()) {
     if (options.program_assumption != ProgramAssumption::None)
       assumed_program_.emplace(script.messages, options.program_assumption);
   }
@@ -102,7 +106,11 @@ class Replay final : public InputSource {
       outcome_->detail = fmt::format("a sleep beyond timeout={}ms", to_milliseconds(get_timeout()));
     }
     outcome_->has_sent_end_of_input = has_sent_end_of_input_;
-    if (outcome_->damaged_slots.empty()) outcome_->damaged_slots = std::move(heap_damage_);
+    outcome_->has_unknown_helper_result =
+        helpers_.has_unknown_result() ||
+        (helpers_.has_running_helper() && outcome_->signal_number == 0);
+    if (outcome_->damaged_slots.empty() && !outcome_->has_unknown_helper_result)
+      outcome_->damaged_slots = std::move(heap_damage_);
     if (watcher_) {
       TOCSIN_ASSIGN_OR_RETURN(write, watcher_->take_write());
       outcome_->write = std::move(write);
@@ -124,6 +132,7 @@ class Replay final : public InputSource {
 
   [[nodiscard]] ResumeMode get_resume_mode() const override {
     const bool stops_at_calls = assumed_program_ || options_.conditions.enforces_private_files ||
+                                (handler_ != nullptr && options_.conditions.helper_selector) ||
                                 (watcher_ && watcher_->needs_system_call_stops());
     return stops_at_calls ? ResumeMode::StopAtSyscall : ResumeMode::Continue;
   }
@@ -186,11 +195,14 @@ class Replay final : public InputSource {
 
   void handle_event(const TaskEvent& event) {
     ++event_count_;
+    helpers_.observe_event(event);
+    const bool is_helper = helpers_.is_helper_task(event.task_id);
     const ResumeMode mode = handler_ != nullptr ? ResumeMode::StopAtSyscall : get_resume_mode();
     if (assumed_program_ && event.kind == TaskEventKind::Syscall)
       assumed_program_->observe_syscall_stop(event.task_id, monitor_.count_exec_calls());
     if (checkpoint_ != nullptr) checkpoint_->observe_event(event);
-    if (watcher_ && watcher_->observe_event(event)) return resume_task(event.task_id, mode);
+    if (watcher_ && !is_helper && watcher_->observe_event(event))
+      return resume_task(event.task_id, mode);
     const StopAction action = handler_ ? handler_->handle_event(event) : StopAction::Default;
     // A handler delivers signals itself, apart from the traps of its steps.
     if (checkpoint_ != nullptr && action == StopAction::Handled &&
@@ -201,10 +213,12 @@ class Replay final : public InputSource {
       outcome_ = {ReplayEnd::FinishedByHandler};
     } else if (action == StopAction::Default || event.is_termination()) {
       outcome_ = monitor_.observe_event(event);
+      if (helpers_.has_unknown_result()) outcome_.emplace();
       if (outcome_) return;
       if (checkpoint_ != nullptr && event.kind == TaskEventKind::Signal)
         checkpoint_->observe_delivery(event.value);
-      resume_replica_task(event, mode);
+      resume_replica_task(
+          event, helpers_.is_helper_task(event.task_id) ? ResumeMode::StopAtSyscall : mode);
     }
   }
 
@@ -341,6 +355,7 @@ class Replay final : public InputSource {
   InputFeeder feeder_;
   IdlePolicy idle_policy_;
   ViolationMonitor monitor_;
+  HelperRunner& helpers_ = monitor_.get_helpers();
   std::optional<ReplayOutcome> outcome_;
   std::optional<CpuPinning> pinning_;
 

@@ -18,12 +18,13 @@ using State = Sandbox::State;
 class SandboxPool final : public ReplicaPool {
  public:
   SandboxPool(ReplicaSpec spec, SeccompProgram policy, FileDescriptor launcher_socket,
-              const ReplicaPoolOptions& options)
+              SystemFiles system_files, const ReplicaPoolOptions& options)
       : context_{std::move(spec),
                  std::move(policy),
                  std::move(launcher_socket),
                  SignalReceiver({SIGCHLD}),
-                 {}},
+                 {},
+                 std::move(system_files)},
         warm_count_(options.warm_count),
         has_spare_(options.has_spare) {}
 
@@ -186,10 +187,12 @@ Result<std::unique_ptr<ReplicaPool>> ReplicaPool::create(ReplicaSpec spec,
                                                          const ReplicaPoolOptions& options) {
   if (!spec.setup_error.empty()) return make_error("{}", spec.setup_error);
   TOCSIN_ASSIGN_OR_RETURN(policy, compile_replica_policy(spec.user_id == 0));
+  SystemFiles system_files(spec, options.confine_caller);
   TOCSIN_ASSIGN_OR_RETURN(launcher_socket, options.confine_caller ? confine_pool_owner(spec, policy)
                                                                   : FileDescriptor());
   return std::make_unique<SandboxPool>(std::move(spec), std::move(policy),
-                                       std::move(launcher_socket), options);
+                                       std::move(launcher_socket), std::move(system_files),
+                                       options);
 }
 
 }  // namespace tocsin

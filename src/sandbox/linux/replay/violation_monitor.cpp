@@ -87,7 +87,7 @@ std::optional<ReplayOutcome> ViolationMonitor::observe_syscall(int task_id) {
     failed_checks_by_task_[task_id] = std::move(*check);
   }
   auto call = read_exec_call(task_id, *registers);
-  if (!call) return std::nullopt;
+  if (!call || helpers_.is_helper_task(task_id)) return std::nullopt;
 
   for (const std::string& argument : call->arguments) total_exec_bytes_ += argument.size() + 32;
   if (exec_calls_.size() == kMaxExecCallCount || total_exec_bytes_ > kMaxTotalExecBytes) {
@@ -103,18 +103,32 @@ std::optional<ReplayOutcome> ViolationMonitor::observe_syscall(int task_id) {
     call->base_directory =
         read_base_directory(task_id, *registers, registers->orig_rax == SYS_execveat);
   call->has_emulated_user = has_emulated_user(task_id);
-  call->is_skipped = !is_listed_program(sandbox_.get_context().spec, call->path) &&
-                     !is_own_executable(task_id, call->path);
-  if (call->is_skipped && detail_ == Detail::Full) {
-    read_helper_input(task_id, task.process_id, *registers, *call);
-    const std::string text = fmt::format("{}", fmt::join(call->environment, "\n"));
-    total_environment_bytes_ += text.size() + call->environment.size() * sizeof(std::string);
-    if (total_environment_bytes_ > kMaxTotalEnvironmentBytes)
-      call->environment = std::vector{std::to_string(std::hash<std::string>()(text))};
-  }
-  if (call->is_skipped) skip_program(task_id, *registers);
+  if (!is_listed_program(sandbox_.get_context().spec, call->path) &&
+      !is_own_executable(task_id, call->path))
+    handle_unlisted_program(task_id, *registers, *call);
   exec_calls_.push_back(std::move(*call));
   return std::nullopt;
+}
+
+void ViolationMonitor::handle_unlisted_program(int task_id, const Registers& registers,
+                                               ObservedExec& call) {
+  if (conditions_.helper_selector) {
+    return conditions_.helper_selector(call, input_) ? helpers_.start_helper(task_id, registers)
+                                                     : helpers_.mark_result_unknown();
+  }
+  call.is_skipped = true;
+  if (detail_ == Detail::Full) {
+    read_helper_input(task_id, sandbox_.get_tasks().get_tasks().at(task_id).process_id, registers,
+                      call);
+    const std::string text = fmt::format("{}", fmt::join(call.environment, "\n"));
+    total_environment_bytes_ += text.size() + call.environment.size() * sizeof(std::string);
+    if (total_environment_bytes_ > kMaxTotalEnvironmentBytes)
+      call.environment = std::vector{std::to_string(std::hash<std::string>()(text))};
+  }
+  if (!conditions_.absent_program_name.empty() &&
+      Path(call.path).filename() == conditions_.absent_program_name)
+    return skip_syscall(task_id, registers, -ENOENT);
+  skip_program(task_id, registers);
 }
 
 bool ViolationMonitor::has_emulated_user(int task_id) const {
@@ -151,6 +165,10 @@ void ViolationMonitor::deny_private_file(int task_id) const {
 }
 
 std::optional<ReplayOutcome> ViolationMonitor::observe_fault(int task_id, const Fault& fault) {
+  if (helpers_.is_helper_task(task_id)) {
+    helpers_.mark_result_unknown();
+    return std::nullopt;
+  }
   ReplayOutcome outcome{.end = ReplayEnd::Crash,
                         .signal_number = fault.signal_number,
                         .code_location = fault.code_location,

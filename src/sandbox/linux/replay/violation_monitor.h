@@ -8,6 +8,7 @@
 #include "sandbox/linux/confinement/sandbox.h"
 #include "sandbox/linux/replay/call_analysis.h"
 #include "sandbox/linux/replay/fault_analysis.h"
+#include "sandbox/linux/replay/helper_runner.h"
 
 namespace tocsin {
 
@@ -21,9 +22,13 @@ class ViolationMonitor {
   // OutcomeOnly omits the call stacks of exec calls and the memory inspection of crashes.
   enum class Detail : std::uint8_t { Full, OutcomeOnly };
 
+  // `input` is for conditions.helper_selector.
   explicit ViolationMonitor(Sandbox& sandbox, Detail detail = Detail::Full,
-                            ReplayConditions conditions = {})
-      : sandbox_(sandbox), detail_(detail), conditions_(std::move(conditions)) {}
+                            ReplayConditions conditions = {}, Bytes input = {})
+      : sandbox_(sandbox),
+        detail_(detail),
+        conditions_(std::move(conditions)),
+        input_(std::move(input)) {}
 
   // Returns the outcome if the event ends the replay. The caller resumes the task otherwise.
   [[nodiscard]] std::optional<ReplayOutcome> observe_event(const TaskEvent& event);
@@ -33,6 +38,7 @@ class ViolationMonitor {
   // Returns the broken heap chain of each process that has one. The service must be idle.
   [[nodiscard]] std::vector<SlotWatch> inspect_heaps() const;
   [[nodiscard]] bool was_killed_from_outside() const { return was_killed_from_outside_; }
+  [[nodiscard]] HelperRunner& get_helpers() { return helpers_; }
   [[nodiscard]] std::size_t count_exec_calls() const { return exec_calls_.size(); }
   [[nodiscard]] std::vector<ObservedExec> take_exec_calls() { return std::move(exec_calls_); }
 
@@ -40,6 +46,7 @@ class ViolationMonitor {
   [[nodiscard]] std::optional<ReplayOutcome> observe_syscall(int task_id);
   [[nodiscard]] std::optional<ReplayOutcome> observe_fault(int task_id, const Fault& fault);
   [[nodiscard]] bool has_emulated_user(int task_id) const;
+  void handle_unlisted_program(int task_id, const Registers& registers, ObservedExec& call);
   void skip_program(int task_id, Registers registers);
   void deny_private_file(int task_id) const;
   void inspect_memory(int task_id, const Fault& fault, ReplayOutcome& outcome) const;
@@ -47,6 +54,8 @@ class ViolationMonitor {
   Sandbox& sandbox_;
   Detail detail_;
   ReplayConditions conditions_;
+  Bytes input_;
+  HelperRunner helpers_{sandbox_};
   std::size_t skipped_program_count_ = 0;
   std::vector<ObservedExec> exec_calls_;
   std::size_t total_exec_bytes_ = 0;
