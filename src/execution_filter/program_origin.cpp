@@ -22,6 +22,8 @@ constexpr string_view kSystemShell = "/bin/sh";  // What system and popen run.
 constexpr std::size_t kMaxProgramCount = 256;
 constexpr std::size_t kMaxFileNameBytes = 255;
 constexpr std::size_t kVectorBytes = 16;
+// Binary data contains most shorter names by chance.
+constexpr std::size_t kMinBinaryNameBytes = 4;
 
 constexpr std::array<string_view, 2> kTemporaryDirectories = {"/tmp/", "/var/tmp/"};
 // Their symbolic links lead to every other directory.
@@ -48,6 +50,20 @@ std::size_t measure_character(ByteView bytes) {
   return is_valid ? length : 0;
 }
 
+// Whether a string in binary data is the program's name, or a command that starts with it.
+bool contains_command(ByteView data, string_view name) {
+  if (name.size() < kMinBinaryNameBytes || name.find_first_of(kOperators) != string_view::npos)
+    return false;
+  const auto is_printable = [](char byte) { return byte >= ' ' && byte <= '~'; };
+  for (std::size_t index = 0; (index = data.find(name, index)) != ByteView::npos; ++index) {
+    const std::size_t end = index + name.size();
+    if ((index == 0 || !is_printable(data[index - 1])) &&
+        (end == data.size() || data[end] == ' ' || !is_printable(data[end])))
+      return true;
+  }
+  return false;
+}
+
 // The text that the service could have used for one call.
 class ServiceText {
  public:
@@ -72,6 +88,7 @@ class ServiceText {
     if (!constants_.read_data_files || word.size() < 2) return false;
     if (!data_texts_) data_texts_ = constants_.read_data_files();
     return std::ranges::any_of(*data_texts_, [&](const Bytes& text) {
+      if (text.find('\0') != Bytes::npos) return contains_command(text, word);
       return contains_word(std::array{ConstantSection{text}}, word);
     });
   }

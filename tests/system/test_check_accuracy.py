@@ -297,3 +297,42 @@ def test_check_keeps_the_signal_state_of_a_worker(start_toy, worker):
     expected = run_session(host.port, b"b" * 90)
     raise_alert(host, b"A" * 200)
     assert wait_until(lambda: run_session(get_backend_port(host), b"b" * 90)) == expected
+
+
+def test_program_from_a_binary_file_still_runs(start_toy, tmp_path):
+    record_path = tmp_path / "record.db"
+    record_path.write_bytes(b"basename\0\1\2")
+    environment = [f"TOY_FILE={record_path}"]
+    host = start_toy("check_gaps.c", "-DHANDLER=run_recorded_program", environment=environment)
+    raise_alert(host, b"box; inertmissingtool")
+    assert run_session(get_backend_port(host), b"box") == [b"OK 0"]
+
+
+def test_binary_file_allows_only_the_start_of_an_old_string(start_toy, tmp_path):
+    path = tmp_path / "data/index.db"
+    path.parent.mkdir()
+    path.write_bytes(b"\0\1/usr/bin/true -x\0see /usr/bin/nproc\0")
+    host = start_toy("client_program.c", f'-DINDEX_PATH="{path}"')
+    expected = run_session(get_backend_port(host), b"/usr/bin/true")
+    raise_alert(host, b"/usr/bin/inertmissingtool")
+    assert run_session(get_backend_port(host), b"/usr/bin/true") == expected
+    assert_hits_live_check(host, b"/usr/bin/nproc")
+    path.write_bytes(b"\0/usr/bin/nproc\0")
+    assert_hits_live_check(host, b"/usr/bin/nproc")
+
+
+@pytest.mark.parametrize("flags", ["", "-O0", "-Os", "-fno-omit-frame-pointer"])
+def test_heap_offset_that_a_caller_adds_is_checked(start_toy, flags):
+    host = start_toy("heap_offset.c", f"-DCOPY=copy_fragment {flags}")
+    raise_alert(host, b"0000 " + b"A" * 64)
+    assert run_session(host.port, b"0000 a", b"0016 b", b"0039 c", b"2064 ") == [b"OK"] * 4
+    assert send_trigger(host, b"2064 BBBBBBBB") != [b"OK"]
+    assert_hits_live_check(host, b"0100 BBBBBBBB")
+
+
+@pytest.mark.parametrize("method", ["spill", "cold_path", "distance", "short_distance"])
+def test_copy_may_leave_the_allocation_of_a_biased_pointer(start_toy, method):
+    host = start_toy("hidden_bias.c", f"-DFILL_ROW=fill_by_{method}")
+    raise_alert(host, b"4 " + b"A" * 100)
+    assert run_session(get_backend_port(host), b"1 box", b"4 box") == [b"OK"] * 2
+    assert_hits_live_check(host, b"4 " + b"B" * 90)

@@ -17,12 +17,13 @@ __all__ = ["start_toy"]
 pytestmark = pytest.mark.xfail(raises=AssertionError, reason="see Known issues in README.md")
 
 
-def test_program_from_a_binary_file_still_runs(start_toy, tmp_path):
+def test_program_from_a_changing_database_still_runs(start_toy, tmp_path):
     record_path = tmp_path / "record.db"
     record_path.write_bytes(b"basename\0\1\2")
     environment = [f"TOY_FILE={record_path}"]
     host = start_toy("check_gaps.c", "-DHANDLER=run_recorded_program", environment=environment)
     raise_alert(host, b"box; inertmissingtool")
+    record_path.write_bytes(b"basename\0\1\3")
     assert run_session(get_backend_port(host), b"box") == [b"OK 0"]
 
 
@@ -30,12 +31,6 @@ def test_overflow_within_the_locals_is_stopped(start_toy):
     host = start_toy("check_gaps.c", "-DHANDLER=copy_to_local")
     raise_alert(host, b"A" * 100)
     assert send_trigger(host, b"B" * 33) != [b"OK 1"]
-
-
-def test_heap_offset_that_a_caller_adds_is_checked(start_toy):
-    host = start_toy("heap_offset.c", "-DCOPY=copy_fragment")
-    raise_alert(host, b"0000 " + b"A" * 64)
-    assert send_trigger(host, b"2064 BBBBBBBB") != [b"OK"]
 
 
 def test_library_with_a_random_name_is_checked(start_toy, tmp_path):
@@ -51,3 +46,9 @@ def test_library_with_a_random_name_is_checked(start_toy, tmp_path):
     send_trigger(host, b"A" * 96)
     host.wait_for_filter_count(1)
     assert wait_for_service(host)["covered_filter_count"] == 1
+
+
+def test_wide_heap_offset_that_a_caller_adds_is_checked(start_toy):
+    host = start_toy("heap_offset.c", "-DCOPY=copy_fragment -DPARSE_OFFSET=atol")
+    raise_alert(host, b"0000 " + b"A" * 64)
+    assert send_trigger(host, b"2064 BBBBBBBB") != [b"OK"]

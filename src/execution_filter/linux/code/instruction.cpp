@@ -148,13 +148,17 @@ std::optional<Instruction> decode_instruction(ByteView code, std::uint64_t offse
       const bool is_written = (operand.actions & ZYDIS_OPERAND_ACTION_MASK_WRITE) != 0;
       (is_written ? instruction.written_register : instruction.stored_register) =
           ZydisRegisterGetLargestEnclosing(kMode, operand.reg.value);
-      if (is_written)
-        instruction.assigned_register =
-            convert_register(static_cast<ZydisRegister>(instruction.written_register));
+      (is_written ? instruction.assigned_register : instruction.source_register) =
+          convert_register(ZydisRegisterGetLargestEnclosing(kMode, operand.reg.value));
     }
   }
   if (instruction.assigned_register != runtime::kNoRegister && decoded.operand_width == 64)
     describe_sum(decoded.mnemonic, operands[1], instruction);
+  if (decoded.mnemonic == ZYDIS_MNEMONIC_CDQE) {
+    instruction.extended_register = runtime::kRax;
+  } else if (decoded.operand_width == 32 || decoded.mnemonic == ZYDIS_MNEMONIC_MOVSXD) {
+    instruction.extended_register = instruction.assigned_register;
+  }
   const auto& immediate = decoded.raw.imm[0];
   if (immediate.is_relative) {
     instruction.direct_target = instruction.get_end() + immediate.value.s;

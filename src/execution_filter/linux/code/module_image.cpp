@@ -296,7 +296,7 @@ BuildImages::BuildImages(const ReplicaSpec& build)
   }
   for (const auto& [path, file] : build.files) {
     if (file.descriptor) add_module(path, file.descriptor);
-    if (file.role == FileRole::Seed && file.content.find('\0') == Bytes::npos)
+    if (file.role == FileRole::Seed && !file.content.starts_with(ELFMAG))
       seed_texts_.push_back(file.content);
     if (file.role != FileRole::Configuration) continue;
     texts_.push_back(path);

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 #include <set>
-#include <span>
 
 #include "execution_filter/linux/code/library_copies.h"
+#include "execution_filter/linux/code/pointer_flow.h"
 #include "execution_filter/linux/patching/patch_windows.h"
 
 namespace tocsin {
@@ -46,71 +46,6 @@ bool is_data_store(const ModuleImage& image, const CodeFragment& fragment, Posit
   return false;
 }
 
-// Returns the addition of two variables from which the call at `index` gets `destination`, or null.
-const Instruction* find_pointer_addition(const CodeFragment& code, std::size_t index,
-                                         runtime::Register destination) {
-  while (const Instruction* const assignment = find_last_assignment(code, index, destination)) {
-    const auto following = std::span(code).first(index).subspan(assignment - code.data());
-    const bool is_preserved = std::ranges::count(runtime::kCalleeSavedRegisters, destination) != 0;
-    if (assignment->addend == runtime::kNoRegister ||
-        (!is_preserved &&
-         std::ranges::count(following, ControlFlow::Call, &Instruction::flow) != 0))
-      break;
-    if (assignment->summand) return assignment;
-    index = assignment - code.data();
-    destination = assignment->addend;
-  }
-  return nullptr;
-}
-
-// Code that nothing else reaches is taken for a target of the fragment's indirect jumps.
-std::vector<std::size_t> list_predecessors(const CodeFragment& code, std::size_t index) {
-  std::vector<std::size_t> predecessors;
-  std::vector<std::size_t> indirect_jumps;
-  if (index > 0 && (code[index - 1].falls_through() || code[index - 1].flow == ControlFlow::Call))
-    predecessors.push_back(index - 1);
-  for (std::size_t other = 0; other < code.size(); ++other) {
-    if (code[other].flow == ControlFlow::Call) continue;
-    if (code[other].direct_target == code[index].offset) predecessors.push_back(other);
-    if (code[other].indirect_target) indirect_jumps.push_back(other);
-  }
-  return predecessors.empty() ? indirect_jumps : predecessors;
-}
-
-// A compiler subtracts constants from a pointer in advance, as for rows[index - 1], and may keep
-// the result on the stack. Returns whether, on every path to `index`, `source` has a value that it
-// only copied.
-bool is_unbiased(const CodeFragment& code, std::size_t index, runtime::Register source) {
-  using RegisterUse = std::pair<std::size_t, runtime::Register>;  // Before that instruction.
-  std::vector<RegisterUse> pending = {{index, source}};
-  const auto follow_predecessor = [&](std::size_t previous_index, runtime::Register value) {
-    const Instruction& previous = code[previous_index];
-    if (previous.flow == ControlFlow::Call && value == runtime::kRax) return true;
-    if (previous.assigned_register == value) {
-      const char opcode =
-          previous.modrm_index == 0 ? '\0' : previous.bytes[previous.modrm_index - 1];
-      if (opcode != '\x89' && opcode != '\x8b') return false;  // The two forms of mov.
-      if (previous.load) return previous.load->base != runtime::kRsp;
-      value = previous.addend;
-    }
-    pending.emplace_back(previous_index, value);
-    return true;
-  };
-  std::set<RegisterUse> visited;
-  while (!pending.empty()) {
-    const auto [next_index, value] = pending.back();
-    pending.pop_back();
-    if (value == runtime::kNoRegister) return false;
-    if (!visited.emplace(next_index, value).second) continue;
-    const std::vector<std::size_t> predecessors = list_predecessors(code, next_index);
-    if (predecessors.empty() && next_index > 0 && !code[next_index].is_padding) return false;
-    for (const std::size_t previous_index : predecessors) {
-      if (!follow_predecessor(previous_index, value)) return false;
-    }
-  }
-  return true;
-}
-
 class HookSelector {
  public:
   HookSelector(const ModuleImage& image, const std::vector<CodeFragment>& fragments,
@@ -147,6 +82,9 @@ class HookSelector {
       case CheckKind::CodeData:
       case CheckKind::CodeOverwrite:
         add_code_write(fragment, position);
+        return {};
+      case CheckKind::HeapOffset:
+        add_passed_pointer(*position);
         return {};
       default:
         add_limited_write(fragment, position);
@@ -272,35 +210,32 @@ class HookSelector {
     add_step(*position, is_heap ? runtime::kLimitToAllocation : runtime::kLimitToFrame).write =
         *write;
     if (is_heap) add_step(fragments_.front().front(), runtime::kEnterWriter);
-    const bool is_copy = write->is_call || write->length == runtime::WriteLength::Counted;
-    if (is_heap && is_copy && position->offset == current_->check.location.offset)
-      add_base_pointer(fragment, position, *write);
+    if (!is_heap || !is_buffer_copy(*write) || position->offset != current_->check.location.offset)
+      return;
+    // A client may also choose where the proven copy starts.
+    const PointerFlow flow(image_, fragments_);
+    if (add_base_pointer(flow.find_addition(position->offset, write->destination.base)))
+      add_step(*position, runtime::kLimitToAllocation).has_base = true;
+    if (flow.find_argument(position->offset, write->destination.base))
+      add_step(*position, runtime::kLimitToCallerBase);
   }
 
-  // A client may also choose where the proven copy starts.
-  void add_base_pointer(const CodeFragment& fragment, Position call,
-                        const runtime::WriteRule& write) {
-    const Instruction* const addition =
-        find_pointer_addition(fragment, call - fragment.begin(), write.destination.base);
-    if (addition == nullptr || write.destination_kind != runtime::DestinationKind::Buffer) return;
-    // Another path to the call may bring another pointer.
-    const auto joins_path = [&](const Instruction& jump) {
-      return jump.direct_target > addition->offset && jump.direct_target <= call->offset;
-    };
-    for (const CodeFragment& part : fragments_) {
-      if (std::ranges::any_of(part, joins_path)) return;
-    }
-    runtime::Hook& hook = add_step(*addition, runtime::kRecordBase);
-    hook.addend = addition->addend;
-    hook.target = *addition->summand;
-    const std::size_t index = addition - fragment.data();
-    const runtime::Operand& target = hook.target;
-    hook.is_addend_unbiased = is_unbiased(fragment, index, hook.addend);
-    hook.is_target_unbiased =
-        target.is_indirect ? target.base != runtime::kRsp
-                           : target.scale <= 1 &&
-                                 is_unbiased(fragment, index, std::min(target.base, target.index));
-    add_step(*call, runtime::kLimitToAllocation).has_base = true;
+  bool add_base_pointer(const std::optional<PointerAddition>& addition) {
+    if (!addition) return false;
+    runtime::Hook& hook = add_step(addition->instruction, runtime::kRecordBase);
+    hook.addend = addition->instruction.addend;
+    hook.target = *addition->instruction.summand;
+    hook.is_addend_unbiased = addition->is_addend_unbiased;
+    hook.is_target_unbiased = addition->is_summand_unbiased;
+    return true;
+  }
+
+  void add_passed_pointer(const Instruction& call) {
+    if (call.offset != current_->check.location.offset) return;
+    const std::optional<runtime::Register> argument = find_destination_argument(image_, call);
+    if (argument &&
+        add_base_pointer(PointerFlow(image_, fragments_).find_addition(call.offset, *argument)))
+      add_step(call, runtime::kPassBase).addend = *argument;
   }
 
   void add_code_write(const CodeFragment& fragment, Position position) {

@@ -1,5 +1,6 @@
 #include "execution_filter/linux/policy/data_files.h"
 
+#include <elf.h>
 #include <glob.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
@@ -109,8 +110,12 @@ class DataFileReader {
     if (stat(path, &status) != 0 || !S_ISREG(status.st_mode)) return;
     if (std::cmp_greater(status.st_size, remaining_bytes_) || may_hold_input(path, status)) return;
     Bytes text = read_file(path, remaining_bytes_).value_or("");
-    if (text.starts_with("#!") || text.find('\0') != Bytes::npos) return;
-    remaining_bytes_ -= text.size();
+    if (text.starts_with("#!") || text.starts_with(ELFMAG)) return;
+    // Binary files must not displace text files.
+    std::size_t& budget =
+        text.find('\0') == Bytes::npos ? remaining_bytes_ : remaining_binary_bytes_;
+    if (text.size() > budget) return;
+    budget -= text.size();
     texts_.push_back(std::move(text));
   }
 
@@ -122,6 +127,7 @@ class DataFileReader {
   std::vector<Bytes> texts_;
   std::size_t lookup_count_ = 0;
   std::size_t remaining_bytes_ = kMaxTotalBytes;
+  std::size_t remaining_binary_bytes_ = kMaxTotalBytes;
 };
 
 }  // namespace

@@ -8,13 +8,13 @@
 
 namespace tocsin {
 
-// Reads the text files whose paths the task can form from its constants and its configuration:
+// Reads the data files whose paths the task can form from its constants and its configuration:
 // whole paths, printf formats, and names under its working directory or a configured directory.
 //
 // A client can put text into a file that the service writes, such as a log. So a file that the task
 // could write counts only if it is unchanged since the first alert, before which that client could
 // run any program anyway. For a replica first_alert_unix_ms is 0, and its read-only mounts count.
-// It makes at most 16,384 look-ups, and reads at most 16 MiB.
+// It makes at most 16,384 look-ups, and returns at most 16 MiB each of text and of binary data.
 [[nodiscard]] std::vector<Bytes> read_data_files(int task_id, std::span<const ByteView> constants,
                                                  std::span<const Bytes> configuration,
                                                  std::int64_t first_alert_unix_ms);
