@@ -28,6 +28,9 @@ struct ReplayConditions {
   // If set, no program is skipped: a selected program of the system runs, and any other ends the
   // replay. See ReplayOutcome::has_unknown_helper_result and ReplayBackend::select_helpers.
   HelperSelector helper_selector;
+  // On Linux: a sleep that the replay would skip returns at once. One that recurs too often is
+  // periodic, and is skipped without ReplayOutcome::has_skipped_sleep.
+  bool ends_long_sleeps = false;
   // The client's address is kRemoteClientAddress instead of 127.0.0.1.
   bool is_client_remote = false;
   // A task that has changed from root to another user cannot open files that this user cannot.

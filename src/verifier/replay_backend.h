@@ -24,6 +24,8 @@ struct RunLimits {
   bool use_low_priority = false;
   std::optional<Duration> stall_limit;  // Like work_limit, on CPU time without a sign of progress.
   bool limits_sleep = false;  // A sleep beyond replay_timeout ends the run with LimitExceeded.
+  // On Linux, a task that sleeps this long, or for replay_timeout, counts as idle.
+  Duration min_skipped_sleep = Duration::max();
 };
 
 // What a replay of the simplest request has shown. Empty if there has been none.

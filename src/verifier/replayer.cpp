@@ -32,26 +32,44 @@ Result<ReplayOutcome> Replayer::replay_script(const ReplayScript& script, const 
   RunLimits limits{std::min(extend_limit(budget.native_cpu_limit), max_cpu_limit),
                    extend_limit(budget.work_limit), settings_.use_low_priority};
   limits.limits_sleep = settings_.is_check;
-  if (settings_.is_check && settings_.budget_level == 0 && !probes.watch && !runs_helpers_) {
+  if (is_first_check()) limits.min_skipped_sleep = limits.work_limit;
+  if (is_first_check() && !probes.watch && !runs_helpers_) {
     limits.stall_limit = get_stall_limit(backend_.get_profile().probe_cpu_time,
                                          count_session_bytes(script.messages));
   }
   ++statistics_.native_run_count;
   TOCSIN_ASSIGN_OR_RETURN(outcome, backend_.replay_script(script, probes, limits));
-  // An expensive helper must not delay a proof that holds without it.
-  if (runs_helpers_ && (outcome.end == ReplayEnd::Timeout ||
-                        outcome.end == ReplayEnd::LimitExceeded || outcome.has_skipped_sleep)) {
-    outcome.has_unknown_helper_result = true;
-    if (outcome.end != ReplayEnd::Timeout || settings_.budget_level + 1 == kReplayBudgets.size())
-      return outcome;
-  }
+  const bool has_exceeded_limit =
+      outcome.end == ReplayEnd::Timeout || outcome.end == ReplayEnd::LimitExceeded;
+  outcome.has_unknown_helper_result |=
+      runs_helpers_ && (has_exceeded_limit || (outcome.has_skipped_sleep && !is_first_check()));
+  // The callers of these runs have a verdict without them, which an expensive one must not prevent.
+  if ((runs_helpers_ && outcome.end == ReplayEnd::LimitExceeded) ||
+      ((runs_helpers_ || probes.conditions.ends_long_sleeps) && has_exceeded_limit &&
+       settings_.budget_level + 1 == kReplayBudgets.size()))
+    return outcome;
   if (outcome.end == ReplayEnd::Timeout ||
       (outcome.end == ReplayEnd::LimitExceeded && limits.cpu_limit < max_cpu_limit)) {
     return report_exceeded_budget(outcome.detail);
   }
-  statistics_.has_reached_replica_limit |=
-      outcome.end == ReplayEnd::LimitExceeded || outcome.has_skipped_sleep;
+  statistics_.has_reached_replica_limit |= outcome.end == ReplayEnd::LimitExceeded;
+  statistics_.has_skipped_sleep |= outcome.has_skipped_sleep;
   return outcome;
+}
+
+Result<bool> Replayer::may_sleep_hide_violation(const Observation& observation) {
+  if (is_first_check() && statistics_.has_skipped_sleep)
+    return report_exceeded_budget("a sleep beyond work_limit");
+  const ReplayOutcome& outcome = observation.outcome;
+  if (!outcome.has_skipped_sleep) return settings_.is_check && statistics_.has_skipped_sleep;
+  TOCSIN_ASSIGN_OR_RETURN(
+      later, replay_script(observation.script,
+                           {.inspects_heap = true, .conditions = {.ends_long_sleeps = true}}));
+  const bool is_unanswered = outcome.replies.empty() || outcome.replies.back().empty();
+  return later.end != ReplayEnd::Completed || later.has_skipped_sleep || !shows_nothing(later) ||
+         (is_unanswered && later.has_nonperiodic_sleep) ||
+         find_native_candidates(later, observation.input, call_policy_).size() >
+             find_native_candidates(outcome, observation.input, call_policy_).size();
 }
 
 Result<Observation> Replayer::observe_script(const ReplayScript& script, bool inspects_heap) {
@@ -146,8 +164,7 @@ Result<Trace> Replayer::trace_input(const Observation& observation, bool tracks_
   options.tracks_input = tracks_input;
   options.max_instruction_count = budget.max_traced_instruction_count;
   options.max_native_step_count = budget.max_native_step_count;
-  options.max_expression_count =
-      get_max_expression_count(settings_.is_check && settings_.budget_level == 0, input.size());
+  options.max_expression_count = get_max_expression_count(is_first_check(), input.size());
   options.work_limit = budget.work_limit;
   options.needs_partial_trace = false;
   options.is_exec_violation = [&](const Trace& partial_trace, const TracedExec& call) {

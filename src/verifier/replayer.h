@@ -24,6 +24,7 @@ struct ReplayStatistics {
   std::uint32_t traced_run_count = 0;
   bool has_exceeded_budget = false;  // A run needs a higher budget_level.
   bool has_reached_replica_limit = false;
+  bool has_skipped_sleep = false;
   std::string tracing_error;  // Why the service cannot be traced.
 };
 
@@ -70,10 +71,17 @@ class Replayer {
   // whose data flow exceeds the limits of a trace is traced without data flow.
   [[nodiscard]] Result<bool> add_trace(Observation& observation);
 
+  // For input without a proof. If a run has skipped a sleep, another shows what follows that sleep.
+  // It proves nothing, because it changes the order of events.
+  [[nodiscard]] Result<bool> may_sleep_hide_violation(const Observation& observation);
+
   [[nodiscard]] ReplayBackend& get_backend() const { return backend_; }
   [[nodiscard]] const CallPolicy& get_call_policy() const { return call_policy_; }
 
  private:
+  [[nodiscard]] bool is_first_check() const {
+    return settings_.is_check && settings_.budget_level == 0;
+  }
   [[nodiscard]] Result<Observation> observe_with_bindings(const ReplayScript& script,
                                                           bool inspects_heap);
   [[nodiscard]] Result<Trace> trace_input(const Observation& observation, bool tracks_input);

@@ -59,8 +59,10 @@ Result<Verification> verify_alert(Replayer& replayer, const Alert& alert, ClaimM
       replayer, script,
       {{alert.type, to_input_range(alert.messages, alert.location), matching}, tracing}, known_bugs,
       has_restored_secrets);
+  if (!verification || verification->proof) return verification;
+  TOCSIN_ASSIGN_OR_RETURN(is_delayed, replayer.may_sleep_hide_violation(verification->observation));
   // The violation may lie just beyond the limit.
-  if (verification && !verification->proof && replayer.get_statistics().has_reached_replica_limit) {
+  if (is_delayed || replayer.get_statistics().has_reached_replica_limit) {
     verification->result = {
         .description = "a replay reached a limit of the replica before any violation: " +
                        verification->observation.outcome.detail,
@@ -76,10 +78,11 @@ Result<Verification> classify_script(Replayer& replayer, const ReplayScript& scr
       verification,
       verify_script(replayer, script,
                     {.tracing = tracing, .is_confirmed_live = accepts_stub_answers}, known_bugs));
+  if (verification.proof) return verification;
   // The sleeping task may hold the request even after a reply, so screening must not pass it.
-  if (const ReplayOutcome& outcome = verification.observation.outcome;
-      !verification.proof && outcome.has_skipped_sleep)
-    return make_error("the replay ended during {}", outcome.detail);
+  TOCSIN_ASSIGN_OR_RETURN(is_delayed, replayer.may_sleep_hide_violation(verification.observation));
+  if (is_delayed)
+    return make_error("the replay ended during {}", verification.observation.outcome.detail);
   return verification;
 }
 

@@ -327,6 +327,11 @@ def test_correct_write_is_no_overflow(start_toy, source_name, flags):
     assert "refuted" in submit_alert(host, b"TRACK consignment 7 to depot York", BUFFER_OVERFLOW)
 
 
+def test_full_posix_queue_refuses_a_send_in_a_replica_too(start_toy):
+    (host,) = start_toy("job_queue.c", "-O1")
+    assert "refuted" in submit_alert(host, b"job0001 " * 20, BUFFER_OVERFLOW)
+
+
 def test_failed_login_raises_no_alert_through_the_replica_login(start_toy, data_path):
     data_path.write_text("admin livepassword")
     replica = {

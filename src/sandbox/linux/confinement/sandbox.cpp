@@ -260,7 +260,8 @@ void Sandbox::observe_syscall(int task_id, const Registers& registers) {
 }
 
 // A queue that no other task can read has its reader outside the service. Once it is full, messages
-// are discarded, or the replica would block for ever.
+// are discarded, or the replica would block for ever. A task that reads a queue itself gets the
+// error of a send that cannot block for ever.
 void Sandbox::observe_queue_syscall(int task_id, const Registers& registers) {
   if (registers.orig_rax == SYS_mq_open) {
     has_posix_queue_ = true;
@@ -271,6 +272,9 @@ void Sandbox::observe_queue_syscall(int task_id, const Registers& registers) {
     return;
   const FileDescriptor queue = duplicate_task_descriptor(task_id, tasks.at(task_id).process_id,
                                                          static_cast<int>(registers.rdi));
+  if (replica_.reads_posix_queue &&
+      (registers.r8 != 0 || (fcntl(queue.get(), F_GETFL) & O_NONBLOCK) != 0))
+    return;
   pollfd entry{queue.get(), POLLOUT, 0};
   poll_descriptors({&entry, 1}, Duration::zero());
   if (queue.is_valid() && entry.revents == 0) skip_syscall(task_id, registers, 0);

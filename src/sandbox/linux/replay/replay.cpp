@@ -20,6 +20,8 @@ constexpr Duration kMemoryCheckCpuInterval = std::chrono::milliseconds(1);
 
 // Long enough for a stepped syscall that does not block to finish.
 constexpr Duration kMinTracedScanInterval = std::chrono::microseconds(150);
+// See ReplayConditions::ends_long_sleeps.
+constexpr std::size_t kMaxWakeCount = 16;
 
 class Replay final : public InputSource {
  public:
@@ -105,6 +107,8 @@ class Replay final : public InputSource {
       outcome_->has_skipped_sleep = true;
       outcome_->detail = fmt::format("a sleep beyond timeout={}ms", to_milliseconds(get_timeout()));
     }
+    outcome_->has_nonperiodic_sleep = std::ranges::any_of(
+        wake_counts_, [](const auto& entry) { return entry.second < kMaxWakeCount; });
     outcome_->has_sent_end_of_input = has_sent_end_of_input_;
     outcome_->has_unknown_helper_result =
         helpers_.has_unknown_result() ||
@@ -195,6 +199,7 @@ class Replay final : public InputSource {
 
   void handle_event(const TaskEvent& event) {
     ++event_count_;
+    end_interrupted_sleep(event);
     helpers_.observe_event(event);
     const bool is_helper = helpers_.is_helper_task(event.task_id);
     const ResumeMode mode = handler_ != nullptr ? ResumeMode::StopAtSyscall : get_resume_mode();
@@ -240,14 +245,37 @@ class Replay final : public InputSource {
       idle_policy_.restart_waits();
     }
     used_sleep_time_ += sleep_time;
-    const bool skips_sleep =
-        options_.skips_long_sleeps && std::erase_if(*waits, [&](const TimedWait& wait) {
-                                        return idle_policy_.is_new_sleep(wait) &&
-                                               wait.timeout >= get_timeout();
-                                      }) > 0;
+    const auto is_long_sleep = [&](const TimedWait& wait) {
+      return options_.skips_long_sleeps && idle_policy_.is_new_sleep(wait) &&
+             wait.timeout >= std::min(get_timeout(), options_.min_skipped_sleep);
+    };
+    std::vector<TimedWait> long_sleeps;
+    std::ranges::copy_if(*waits, std::back_inserter(long_sleeps), is_long_sleep);
+    std::erase_if(*waits, is_long_sleep);
     is_sleeping_ = !idle_policy_.is_idle(*waits, delivery->progress, scan_time);
-    has_skipped_sleep_ |= skips_sleep && !is_sleeping_;
-    return !is_sleeping_;
+    if (is_sleeping_) return false;
+    if (options_.conditions.ends_long_sleeps) return !interrupt_sleeps(long_sleeps);
+    has_skipped_sleep_ |= !long_sleeps.empty();
+    return true;
+  }
+
+  // Returns false if all are periodic.
+  bool interrupt_sleeps(const std::vector<TimedWait>& sleeps) {
+    for (const TimedWait& sleep : sleeps) {
+      const int task_id = sleep.key.first;
+      if (wake_counts_[sleep.key] == kMaxWakeCount || !waking_task_ids_.insert(task_id).second)
+        continue;
+      ++wake_counts_[sleep.key];
+      interrupt_task(task_id);
+    }
+    return !waking_task_ids_.empty();
+  }
+
+  // Any stop cancels the interrupt.
+  void end_interrupted_sleep(const TaskEvent& event) {
+    if (waking_task_ids_.erase(event.task_id) == 0 || event.is_termination()) return;
+    const auto registers = read_registers(event.task_id);
+    if (registers && is_syscall_interrupted(*registers)) skip_syscall(event.task_id, *registers, 0);
   }
 
   [[nodiscard]] Duration get_timeout() const {
@@ -350,6 +378,8 @@ class Replay final : public InputSource {
   std::vector<SlotWatch> heap_damage_;
   bool has_exceeded_time_ = false;
   bool has_skipped_sleep_ = false;
+  std::map<TimedWait::Key, std::size_t> wake_counts_;
+  std::set<int> waking_task_ids_;
   StopHandler* const handler_ = options_.stop_handler;
   Checkpoint* const checkpoint_ = sandbox_.get_checkpoint();
   InputFeeder feeder_;

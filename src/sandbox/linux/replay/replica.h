@@ -88,6 +88,7 @@ struct ReplayOptions {
   ProgramAssumption program_assumption = ProgramAssumption::None;  // See AssumedProgram.
   // A task that sleeps for the whole timeout counts as idle. Sets ReplayOutcome::has_skipped_sleep.
   bool skips_long_sleeps = false;
+  Duration min_skipped_sleep = Duration::max();  // Replaces that timeout if it is shorter.
 };
 
 // One confined copy of the service that has started, listens and has seen no input. Every task is

@@ -1,0 +1,37 @@
+"""A long sleep leaves a replay inconclusive only if a violation or the reply follows it."""
+
+import pytest
+
+from harness.cluster import wait_until
+from tests.system.test_check_accuracy import raise_alert, run_session
+from tests.system.test_proofs import TRIGGERS, submit_alert
+from tests.system.test_proofs import data_path, start_hosts, start_toy  # noqa: F401
+
+# flake8: noqa: F811
+
+
+@pytest.mark.parametrize("sleep_count", [1, -1])
+def test_request_that_starts_a_sleeping_thread_is_served_after_an_alert(start_toy, sleep_count):
+    (host,) = start_toy("lazy_thread.c", f"-DSLEEP_COUNT={sleep_count}")
+    raise_alert(host, TRIGGERS["print_label"])
+    assert run_session(host.port, b"REPORT") == [b"OK"]
+
+
+@pytest.mark.parametrize(
+    "flags, expected",
+    [
+        ("-DSLEEP_COUNT=-1", "refuted"),
+        ("-DSLEEP_COUNT=3 -DLATE_ACTION=print_label", "a limit of the replica"),
+    ],
+)
+def test_alert_is_refuted_only_if_no_violation_follows_a_sleep(start_toy, flags, expected):
+    (host,) = start_toy("lazy_thread.c", flags)
+    assert expected in submit_alert(host, b"REPORT " + TRIGGERS["print_label"])
+
+
+def test_check_does_not_wait_for_a_periodic_thread(start_toy):
+    flags = "-DSLEEP_COUNT=-1 -DSLEEP_SECONDS=3 -DPRINTS_REPORT"
+    origin, receiver = start_toy("lazy_thread.c", flags, host_count=2)
+    assert "verified" in submit_alert(origin, b"REPORT " + TRIGGERS["print_label"])
+    (event,) = wait_until(lambda: receiver.read_events("alert_verified"))
+    assert event["check_ms"] < 3000
