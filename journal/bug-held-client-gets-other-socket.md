@@ -6,5 +6,8 @@
 - **Cause.** The run was ready at its first `accept`, when the second route was unknown, and the guard falls back to the
   first socket.
 - **Fix.** A restart of an unchanged build is not ready before it has as many routes as the previous run, for at most 1
-  s after its first `listen`. A first start, a changed build and a longer gap between the sockets remain open.
-- **Test.** `test_held_client_waits_for_the_socket_of_its_address`, which is expected to fail with a gap of 3 s.
+  s after its first `listen`. Until `startup_timeout`, the previous run's missing sockets are then reported as closed routes, whose
+  TCP clients wait. So do [those of an unbound address](bug-unbound-address-reaches-first-socket.md), also at a first start.
+- **Limit.** At a supervisor's first start, a client still reaches the first socket if `listen` names its address, or if the service has only
+  loopback sockets so far. Until the next `bind`, that is the state of a service whose one socket the operator means to publish.
+- **Test.** `test_held_client_waits_for_the_socket_of_its_address`.

@@ -5,9 +5,9 @@
   `Listen` address, Apache got no client at all.
 - **Cause.** The supervisor gave the first requested address the private endpoint and each further one an address of
   127.1.0.0/16, to which the guard never connected.
-- **Fix.** The supervisor reports its listening IPv4 TCP sockets as routes (`RouteTable`), and the guard selects one by
-  the client's destination, as the kernel does. Moving the endpoint at `bind` was rejected: servers open the new socket
-  before they close the old one. **Open:** IPv6 and UDP clients still reach the first socket, since the loopback
-  interface has one IPv6 address and a UDP flow accepts replies by address. Replicas use the first socket too.
-- **Test.** `test_each_address_reaches_its_own_socket`. The scenario `second_ipv6_address_gets_first_site` is an
-  expected failure.
+- **Fix.** The supervisor reports its TCP and UDP sockets as routes (`RouteTable`), and the guard selects one by
+  the client's destination, as the kernel does. The loopback interface has one IPv6 address, so behind a transparent guard
+  each further IPv6 address gets a reserved port of `::1`. Moving the endpoint at `bind` was rejected: servers open the
+  new socket before they close the old one.
+- **Limits.** Replicas use the first socket. So do clients with `backend = "[::1]:PORT"`, and UDP and IPv6 clients on Windows.
+- **Test.** `test_each_address_reaches_its_own_socket`, `test_each_address_of_both_families_reaches_its_own_socket`.

@@ -5,8 +5,6 @@
 - **Cause.** Routes existed only for requested IPv4 addresses of TCP sockets, so the guard kept using the closed socket.
 - **Fix.** A dual-stack `::` is the route of last preference, and with a transparent IPv6 listener it always gets both
   families. When all UDP sockets of a port are closed, the next one gets the back end's address.
-- **Open.** A UDP service that binds its new address before it closes the old socket, or whose unit denies `AF_NETLINK`,
-  is unreachable until it restarts. Moving the address at that bind would give the clients of a service with two
-  lasting sockets to the wrong one.
-- **Test.** `test_clients_follow_a_rebind`, `test_clients_of_both_families_follow_a_rebind_to_a_dual_stack_socket`.
-  `test_clients_follow_a_socket_that_was_bound_before_the_first_closed[udp]` is an expected failure.
+  UDP sockets have routes too, and a flow follows a change of them, so the new socket may be bound before the old one closes.
+- **Test.** `test_clients_follow_a_rebind`, `test_clients_of_both_families_follow_a_rebind_to_a_dual_stack_socket`,
+  `test_clients_follow_a_socket_that_was_bound_before_the_first_closed`.

@@ -40,10 +40,24 @@ bool needs_missing_interface_rule(std::uint16_t backend_port) {
          !has_udp_socket({ipv6_loopback, backend_port});
 }
 
+// Such a socket keeps that address after the rule has been added.
+bool has_ipv4_only_dual_stack_socket(const std::vector<BackendRoute>& routes,
+                                     std::uint16_t backend_port) {
+  bool has_dual_stack_socket = false;
+  for (const BackendRoute& route : routes) {
+    if (route.protocol != Protocol::Udp || route.listener_port != backend_port || route.is_closed)
+      continue;
+    if (route.backend.address == "::1") return false;
+    has_dual_stack_socket |= route.is_dual_stack;
+  }
+  return has_dual_stack_socket;
+}
+
 }  // namespace
 
 std::string find_listener_fault(const GuardServiceSettings& settings,
-                                const GuardServiceStatus& guard, const Endpoint& backend) {
+                                const GuardServiceStatus& guard, const Endpoint& backend,
+                                const std::vector<BackendRoute>& routes) {
   if (!guard.listen_error.empty()) return guard.listen_error;
   std::error_code error;
   const asio::ip::address listen = asio::ip::make_address(settings.listen.address, error);
@@ -68,12 +82,18 @@ std::string find_listener_fault(const GuardServiceSettings& settings,
     }
   }
   for (const ListenerSettings& listener : ipv6_listeners) {
-    if (listener.protocol == Protocol::Udp && guard.has_backend &&
-        needs_missing_interface_rule(listener.backend_port != 0 ? listener.backend_port
-                                                                : backend.port)) {
+    if (listener.protocol != Protocol::Udp || !guard.has_backend) continue;
+    const std::uint16_t port = listener.backend_port != 0 ? listener.backend_port : backend.port;
+    if (needs_missing_interface_rule(port)) {
       return fmt::format(
           R"(UDP listen="{}" with client_address="transparent" needs the routing rules for `oif lo`; )"
           "add them and restart the service",
+          to_string(listener.listen));
+    }
+    if (has_ipv4_only_dual_stack_socket(routes, port)) {
+      return fmt::format(
+          R"(UDP listen="{}" serves no IPv6 client, because the service started without the )"
+          "routing rules for `oif lo`; restart the service",
           to_string(listener.listen));
     }
   }

@@ -10,6 +10,7 @@ namespace tocsin {
 // Returns why no client can be served although the guard runs, or an empty string.
 [[nodiscard]] std::string find_listener_fault(const GuardServiceSettings& settings,
                                               const GuardServiceStatus& guard,
-                                              const Endpoint& backend);
+                                              const Endpoint& backend,
+                                              const std::vector<BackendRoute>& routes);
 
 }  // namespace tocsin

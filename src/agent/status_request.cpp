@@ -57,8 +57,8 @@ Json describe_guard(const GuardServiceStatus& guard) {
 std::string find_service_listener_fault(const ProtectedService& service,
                                         const GuardServiceStatus& guard) {
   const auto& start = service.get_last_start();
-  return find_listener_fault(service.get_config().guard, guard,
-                             start ? start->backend : Endpoint());
+  return find_listener_fault(service.get_config().guard, guard, start ? start->backend : Endpoint(),
+                             start ? start->routes : std::vector<BackendRoute>());
 }
 
 Json describe_service(const ProtectedService& service, const GuardServiceStatus& guard) {

@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "common/result.h"
+#include "common/session.h"
 
 namespace tocsin {
 
@@ -16,11 +17,17 @@ struct Endpoint {
   bool operator==(const Endpoint&) const = default;
 };
 
-// TCP clients of public_address, an IPv4 address, "0.0.0.0" or a dual-stack "::", go to
-// backend.address instead of the usual address of the private port backend.port.
+// A socket that the service has bound to public_address, which may be a wildcard, is at `backend`.
 struct BackendRoute {
   std::string public_address;
   Endpoint backend;
+  Protocol protocol = Protocol::Tcp;
+  std::uint16_t listener_port = 0;  // The private port of its listener. 0 stands for backend.port.
+  bool is_dual_stack = false;       // public_address is "::", without IPV6_V6ONLY.
+  // The service selects its public addresses, so its other sockets are no default for a client.
+  bool is_public = false;
+  bool is_closed = false;     // The socket does not listen yet, or no longer.
+  bool is_connected = false;  // A UDP socket that receives only from its peer.
 
   bool operator==(const BackendRoute&) const = default;
 };

@@ -16,9 +16,13 @@ Result<> set_backend(ServiceContext& service, const Command& command, FileDescri
   for (const guard_wire::Route& route : command.routes()) {
     TOCSIN_ASSIGN_OR_RETURN(target, to_socket_address(decode_message(route.backend())));
     TOCSIN_ASSIGN_OR_RETURN(source, to_socket_address({route.public_address(), target.port()}));
-    routes[source] = target;
+    const auto port = static_cast<std::uint16_t>(route.listener_port());
+    routes[{route.is_udp() ? Protocol::Udp : Protocol::Tcp, port != 0 ? port : target.port()}]
+        .push_back({source.address(), target, route.is_dual_stack(), route.is_public(),
+                    route.is_closed(), route.is_connected()});
   }
   service.routes = std::move(routes);
+  ++service.route_generation;
   const Endpoint endpoint = decode_message(command.backend());
   std::optional<SocketAddress> backend;
   if (!endpoint.address.empty()) {

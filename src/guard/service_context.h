@@ -8,6 +8,7 @@
 #include "guard/control/agent_channel.h"
 #include "guard/inspection/block_statistics.h"
 #include "guard/inspection/session_inspector.h"
+#include "guard/proxy/route_selection.h"
 #include "guard/proxy/session_capacity.h"
 #include "guard/proxy/source_port_pool.h"
 #include "guard/proxy/worker_threads.h"
@@ -64,8 +65,9 @@ class ServiceContext : public InspectionContext {
   ScreeningPipeline screening;
   FileDescriptor diagnostics_socket = open_diagnostics_socket();
   BlockStatistics blocks;
-  // From a public address and a private port to the back end; see BackendRoute.
-  std::map<SocketAddress, SocketAddress> routes;
+  // By the protocol and the private port of their listener.
+  std::map<std::pair<Protocol, std::uint16_t>, std::vector<ServiceRoute>> routes;
+  std::uint64_t route_generation = 0;  // Changes with `routes`.
   std::map<std::uint64_t, EventLoop::Timer*> waiting_sessions;
   tls::Context tls_context;  // Null without settings.tls.
   TimePoint last_block_time = TimePoint::min();

@@ -134,10 +134,7 @@ def test_held_client_gets_its_own_socket_after_a_graceful_exit(start_service):
     assert fetch_reply(host) == "127.0.0.1"
 
 
-HAS_NO_ROUTES = pytest.mark.xfail(raises=AssertionError, reason="only TCP sockets have routes")
-
-
-@pytest.mark.parametrize("protocol", ["tcp", pytest.param("udp", marks=HAS_NO_ROUTES)])
+@pytest.mark.parametrize("protocol", ["tcp", "udp"])
 def test_clients_follow_a_socket_that_was_bound_before_the_first_closed(start_service, protocol):
     arguments = [protocol, "eager", "127.0.0.3", "127.0.0.1"]
     host = start_service(REBINDING_SOURCE, *arguments, protocol=protocol)

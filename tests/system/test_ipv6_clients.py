@@ -108,6 +108,18 @@ def test_routing_rules_of_version_0_4_0_keep_serving_ipv4_clients(host, addresse
         assert run_client(host, "2001:db8::1").stdout.split() == ["2001:db8::2"] * 2
 
 
+def test_listener_error_lasts_from_a_late_interface_rule_to_the_restart(host):
+    adopt_server(host, "::")
+    host.run_shell("ip rule delete oif lo table 17400")
+    host.run_shell("systemctl restart mirror")
+    assert run_client(host, SERVER_ADDRESS).stdout.split() == [CLIENT_ADDRESS] * 2
+    host.run_shell("ip rule add oif lo table 17400")
+    assert "restart the service" in host.get_service_status()["listener_error"]
+    host.run_shell("systemctl restart mirror")
+    assert run_client(host, "2001:db8::1").stdout.split() == ["2001:db8::2"] * 2
+    assert host.get_service_status()["listener_error"] == ""
+
+
 def test_missing_ipv6_interface_rule_is_a_listener_error(host):
     adopt_server(host, "::")
     host.run_shell("ip -6 rule delete oif lo table 17400")

@@ -142,12 +142,9 @@ for address in ("198.51.100.1", "198.51.100.3"):
     threading.Thread(target=serve_clients, args=[listener, address]).start()
     time.sleep(float(sys.argv[1]))
 """
-LATE_SOCKET = pytest.mark.xfail(
-    raises=AssertionError, strict=False, reason="a run is ready 1 s after a listen"
-)
 
 
-@pytest.mark.parametrize("gap_seconds", [0.05, pytest.param(3, marks=LATE_SOCKET)])
+@pytest.mark.parametrize("gap_seconds", [0.05, 3])
 def test_held_client_waits_for_the_socket_of_its_address(package_path, tmp_path, gap_seconds):
     with create_systemd_host(package_path, tmp_path) as host:
         host.run_shell(WAN_SCRIPT)

@@ -289,6 +289,12 @@ void GuardClient::set_backend(const std::string& service, const std::optional<En
     guard_wire::Route& entry = *command.add_routes();
     entry.set_public_address(route.public_address);
     *entry.mutable_backend() = encode_message(route.backend);
+    entry.set_is_udp(route.protocol == Protocol::Udp);
+    entry.set_listener_port(route.listener_port);
+    entry.set_is_dual_stack(route.is_dual_stack);
+    entry.set_is_public(route.is_public);
+    entry.set_is_closed(route.is_closed);
+    entry.set_is_connected(route.is_connected);
   }
   command.set_carries_descriptor(build_flag != nullptr);
   implementation_->send_gate_command(command, build_flag ? build_flag->get_descriptor() : nullptr);

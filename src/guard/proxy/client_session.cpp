@@ -88,6 +88,24 @@ SocketAddress ClientSession::get_backend_address() const {
           port != 0 ? port : service_.backend->port()};
 }
 
+std::span<const ServiceRoute> ClientSession::get_routes() const {
+  if (service_.routes.empty()) return {};
+  const auto entry = service_.routes.find({get_listener().protocol, get_backend_address().port()});
+  if (entry == service_.routes.end()) return {};
+  return entry->second;
+}
+
+std::optional<SocketAddress> ClientSession::select_backend_address(
+    const asio::ip::address& destination) const {
+  const std::span<const ServiceRoute> routes = get_routes();
+  if (routes.empty()) return get_backend_address();
+  const asio::ip::address listen_address =
+      unmap_address(to_socket_address(get_listener().listen).value_or(SocketAddress()).address());
+  const bool is_wildcard = listen_address.is_unspecified();
+  return select_route(routes, get_backend_address(), is_wildcard ? destination : listen_address,
+                      is_wildcard);
+}
+
 Result<FileDescriptor> ClientSession::connect_to_backend(
     const SocketAddress& backend, const std::optional<asio::ip::address>& public_address) const {
   std::optional<asio::ip::address> source;

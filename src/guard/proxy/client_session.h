@@ -40,8 +40,12 @@ class ClientSession : private SessionInspector::Delegate {
   }
   // If true, the inspector forwards no frame at current_time that screening has not passed.
   [[nodiscard]] bool must_screen_input(TimePoint current_time);
-  // Requires service_.backend.
+  // These three require service_.backend.
   [[nodiscard]] SocketAddress get_backend_address() const;
+  [[nodiscard]] std::span<const ServiceRoute> get_routes() const;
+  // Nothing if the service has no socket for clients of `destination`.
+  [[nodiscard]] std::optional<SocketAddress> select_backend_address(
+      const asio::ip::address& destination) const;
   [[nodiscard]] Result<FileDescriptor> connect_to_backend(
       const SocketAddress& backend, const std::optional<asio::ip::address>& public_address) const;
   // Whether the service may have restarted since the previous call, or since the session began.

@@ -262,20 +262,6 @@ Result<> TcpConnection::read_proxy_header() {
   return {};
 }
 
-// Like the kernel, prefers a socket of the exact address to a wildcard.
-SocketAddress TcpConnection::select_backend_address() const {
-  SocketAddress backend = get_backend_address();
-  if (service_.routes.empty() || backend.address().is_v6()) return backend;
-  const asio::ip::address destination = get_local_address(client_.get_descriptor()).address();
-  for (const asio::ip::address& address : std::initializer_list<asio::ip::address>{
-           destination, asio::ip::address_v4::any(), asio::ip::address_v6::any()}) {
-    if (address.is_v4() && destination.is_v6()) continue;
-    const auto route = service_.routes.find({address, backend.port()});
-    if (route != service_.routes.end()) return route->second;
-  }
-  return backend;
-}
-
 TcpConnection::WaitReason TcpConnection::establish_backend() {
   if (!backend_.is_open()) {
     const bool is_gate_closed = inspector_.is_gate_closed(get_current_time());
@@ -284,7 +270,15 @@ TcpConnection::WaitReason TcpConnection::establish_backend() {
       return is_gate_closed ? WaitReason::Gate : WaitReason::Backend;
     }
     if (resume_timer_.is_pending()) return WaitReason::Backend;
-    backend_address_ = select_backend_address();
+    const std::optional<SocketAddress> address =
+        service_.routes.empty()
+            ? get_backend_address()
+            : select_backend_address(get_local_address(client_.get_descriptor()).address());
+    if (!address) {
+      connect_entry_.leave_queue();
+      return WaitReason::Backend;
+    }
+    backend_address_ = *address;
     if (!reserve_backlog_slot()) return WaitReason::Backend;
     std::ignore = take_backend_change();
     std::optional<asio::ip::address> public_address;
@@ -326,7 +320,7 @@ TcpConnection::WaitReason TcpConnection::establish_backend() {
 // The kernel completes the guard's side of a connection that overflows the accept queue, and then
 // retransmits with an exponential back-off.
 bool TcpConnection::reserve_backlog_slot() {
-  connect_entry_.select_queue(group_.connect_queues[backend_address_.address()]);
+  connect_entry_.select_queue(group_.connect_queues[backend_address_]);
   if (std::exchange(group_.backlog_address, backend_address_) != backend_address_)
     group_.free_backlog_count = 0;
   if (std::exchange(group_.backend_generation, service_.backend_generation) !=

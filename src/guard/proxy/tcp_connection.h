@@ -19,7 +19,7 @@ struct ProtocolChoice {
 // What the connections of one TCP listener share.
 struct TcpConnectionGroup {
   // One for each back-end address, since each can be a socket with its own accept queue.
-  std::map<asio::ip::address, ReleaseQueue> connect_queues;
+  std::map<SocketAddress, ReleaseQueue> connect_queues;
   // A lower bound of the room in the accept queue at backlog_address, valid for backend_generation.
   // It is not kept for each address, because a dual-stack socket has two.
   std::size_t free_backlog_count = 0;
@@ -99,7 +99,6 @@ class TcpConnection final : public ClientSession {
   [[nodiscard]] bool reserve_backlog_slot();
   [[nodiscard]] bool reserve_deferred_backlog_slot();
   void check_connect_progress();
-  [[nodiscard]] SocketAddress select_backend_address() const;
   void handle_backend_end();
   void handle_unused_backend_end();
   void relay_output();

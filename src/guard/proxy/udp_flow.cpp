@@ -78,10 +78,10 @@ void UdpFlow::resume_transfer() {
 bool UdpFlow::reserve_capacity(std::size_t datagram_bytes) {
   if (!batch_) return true;
   auto& [service_buffer, reserved_bytes, is_full] = *batch_;
-  if (reserved_bytes == 0 && open_backend()) {
+  if (reserved_bytes == 0 && open_backend() && backend_address_) {
     service_buffer = query_udp_receive_buffer(service_.diagnostics_socket.get(),
                                               get_local_address(backend_.get_descriptor()).data(),
-                                              unmap_address(backend_address_).data());
+                                              unmap_address(*backend_address_).data());
   }
   const std::size_t required_bytes = estimate_datagram_buffer_bytes(datagram_bytes);
   is_full = reserved_bytes >= kMaxReleaseBatchBytes;
@@ -131,13 +131,17 @@ void UdpFlow::update_wait() {
 }
 
 Result<> UdpFlow::open_backend() {
+  if (service_.backend && (!backend_.is_open() || route_generation_ != service_.route_generation)) {
+    route_generation_ = service_.route_generation;
+    backend_address_ = select_backend_address(unmap_address(addresses_.local));
+  }
   if (backend_.is_open()) return {};
-  backend_address_ = get_backend_address();
+  default_address_ = get_backend_address();
   const bool is_transparent = service_.settings.client_address == ClientAddressMode::Transparent;
   const SocketAddress& client = inspector_.get_session().client;
   overflow_count_ = 0;
   return service_.resources.source_ports
-      .open_socket(client, (is_transparent ? client : backend_address_).address(), is_transparent)
+      .open_socket(client, (is_transparent ? client : default_address_).address(), is_transparent)
       .and_then([this](FileDescriptor descriptor) {
         return backend_.open(std::move(descriptor), EventLoop::Trigger::WhileReadable);
       });
@@ -152,12 +156,20 @@ void UdpFlow::close_backend() {
 
 void UdpFlow::send_to_backend(ByteView input) {
   if (!open_backend()) ++service_.counters.connect_failure_count;
-  send_to_service(input, backend_address_);
+  if (backend_address_) return send_to_service(input, *backend_address_);
+  ++service_.counters.dropped_datagram_count;
 }
 
 void UdpFlow::send_to_service(ByteView input, const SocketAddress& destination) {
   if (!backend_.is_open() || !send_datagram(backend_.get_descriptor(), input, destination))
     ++service_.counters.dropped_datagram_count;
+}
+
+// A service can reply through any of its sockets of the listener's port.
+bool UdpFlow::is_listener_socket(const SocketAddress& source) const {
+  const auto is_source = [&](const ServiceRoute& route) { return route.backend == source; };
+  return source == backend_address_ || source == default_address_ ||
+         (service_.backend && std::ranges::any_of(get_routes(), is_source));
 }
 
 void UdpFlow::relay_replies() {
@@ -170,7 +182,7 @@ void UdpFlow::relay_replies() {
         receive_datagram(backend_.get_descriptor(), buffer, source);
     if (!length) break;
     inspector_.get_session().is_answered = true;
-    if (source == backend_address_) {
+    if (is_listener_socket(source)) {
       inspector_.add_output({buffer.data(), *length});
       group_.send_reply({{buffer.data(), *length}, addresses_});
     } else {

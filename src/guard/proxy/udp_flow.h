@@ -59,6 +59,7 @@ class UdpFlow final : public ClientSession {
   void forget_released_datagrams();
   void update_wait();
   void send_to_service(ByteView input, const SocketAddress& destination);
+  [[nodiscard]] bool is_listener_socket(const SocketAddress& source) const;
   void relay_replies();
   void relay_side_reply(ByteView reply, const SocketAddress& source);
   void check_idle_timeout();
@@ -66,7 +67,9 @@ class UdpFlow final : public ClientSession {
   UdpFlowGroup& group_;
   DatagramAddresses addresses_;
   EventLoop::Watch backend_;
-  SocketAddress backend_address_;                    // When backend_ was opened.
+  std::optional<SocketAddress> backend_address_;  // As of route_generation_.
+  std::uint64_t route_generation_ = 0;
+  SocketAddress default_address_;                    // Of the back end, when backend_ was opened.
   std::map<SocketAddress, UdpSidePort> side_ports_;  // By the address of the service's socket.
   EventLoop::Timer idle_timer_;
   std::optional<ReleaseBatch> batch_;  // Present only within resume_transfer.

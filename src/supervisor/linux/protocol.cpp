@@ -81,6 +81,12 @@ struct EventEncoder {
       wire::Route& entry = *ready.add_routes();
       entry.set_public_address(route.public_address);
       entry.set_backend(to_string(route.backend));
+      entry.set_is_udp(route.protocol == Protocol::Udp);
+      entry.set_listener_port(route.listener_port);
+      entry.set_is_dual_stack(route.is_dual_stack);
+      entry.set_is_public(route.is_public);
+      entry.set_is_closed(route.is_closed);
+      entry.set_is_connected(route.is_connected);
     }
     ready.set_carries_build_flag(service.build_flag != nullptr);
     if (service.build_flag) descriptors.push_back(service.build_flag->get_descriptor()->get());
@@ -147,7 +153,9 @@ Result<ServiceEvent> decode_ready(const wire::Ready& ready, int process_id,
   for (const wire::Route& route : ready.routes()) {
     TOCSIN_ASSIGN_OR_RETURN(source, parse_endpoint(to_string(Endpoint{route.public_address(), 1})));
     TOCSIN_ASSIGN_OR_RETURN(target, parse_endpoint(route.backend()));
-    routes.push_back({source.address, target});
+    routes.push_back({source.address, target, route.is_udp() ? Protocol::Udp : Protocol::Tcp,
+                      static_cast<std::uint16_t>(route.listener_port()), route.is_dual_stack(),
+                      route.is_public(), route.is_closed(), route.is_connected()});
   }
   return RunningService{build_id,         std::move(spec), backend,
                         process_id,       build_flag,      ready.accepts_filter_updates(),

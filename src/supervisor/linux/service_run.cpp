@@ -176,12 +176,17 @@ void ServiceRun::request_termination() {
   processes_.request_termination();
 }
 
+void ServiceRun::expect_sockets(const SocketCounts& counts) {
+  expected_counts_ = counts;
+  routes_.expect_routes(counts.routes, startup_deadline_.value_or(TimePoint()));
+}
+
 bool ServiceRun::has_expected_sockets() const {
   return counts_.probe_count >= expected_counts_.probe_count && has_expected_routes();
 }
 
 bool ServiceRun::has_expected_routes() const {
-  return routes_.list_routes().size() >= expected_counts_.route_count;
+  return routes_.count_open_routes() >= expected_counts_.route_count;
 }
 
 bool ServiceRun::is_tracing_syscalls() const {
@@ -429,7 +434,7 @@ void ServiceRun::handle_bind_or_listen(int task_id, const Registers& registers) 
   if (registers.orig_rax == SYS_listen || (registers.orig_rax == SYS_bind && is_performed)) {
     const FileDescriptor socket =
         duplicate_task_descriptor(task_id, process_id, static_cast<int>(registers.rdi));
-    if (const auto route = port_.find_route(socket.get())) routes_.add_socket(*route, socket.get());
+    routes_.add_socket(socket.get());
     processes_.observe_socket(process_id, socket.get(), registers.orig_rax == SYS_listen);
     follow_server();
   }
@@ -494,7 +499,8 @@ void ServiceRun::report_build() {
   filters_.set_build(spec);
   const BuildId build_id = hasher_.compute_build_id(spec);
   reported_routes_ = routes_.list_routes();
-  counts_.route_count = std::max(counts_.route_count, reported_routes_.size());
+  counts_.route_count = std::max(counts_.route_count, routes_.count_open_routes());
+  counts_.routes = routes_.list_own_routes();
   if (is_outage_reported_) return;
   reported_main_id_ = processes_.get_main_id();
   report_event_(RunningService{build_id, std::move(spec), port_.get_endpoint(), reported_main_id_,

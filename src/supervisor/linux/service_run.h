@@ -35,6 +35,7 @@ struct SocketCounts {
   std::size_t route_count =
       0;  // The maximum: a service may close its sockets long before it exits.
   std::size_t probe_count = 0;  // A start script's tests of the port.
+  std::vector<BackendRoute> routes;
 };
 
 // Monitors one run of a live service, from its launch until its server crashes or its last process
@@ -61,8 +62,8 @@ class ServiceRun {
   // For a service that was launched with translates_packet_info.
   void translate_packet_info() { packet_info_.emplace(port_); }
   // For a restart: the run is not ready before it has as many sockets again, or kMaxReadyDelay
-  // passes.
-  void expect_sockets(const SocketCounts& counts) { expected_counts_ = counts; }
+  // passes. Clients of a socket that is still missing then wait for it, up to startup_timeout.
+  void expect_sockets(const SocketCounts& counts);
   [[nodiscard]] SocketCounts get_socket_counts() const {
     return is_ready_ ? counts_ : expected_counts_;
   }
@@ -126,7 +127,7 @@ class ServiceRun {
   bool is_init_released_ = false;
   PrivatePort port_;
   ServiceProcesses processes_;
-  RouteTable routes_;
+  RouteTable routes_{port_};
   std::vector<BackendRoute> reported_routes_;
   std::vector<FileDescriptor> retained_sockets_;  // From the main process's fatal stop on.
   BuildRecorder recorder_;

@@ -84,6 +84,19 @@ bool PortReservations::reserve_endpoint(Protocol protocol, const Endpoint& endpo
   return true;
 }
 
+std::optional<std::uint16_t> PortReservations::reserve_ipv6_port(Protocol protocol,
+                                                                 std::uint16_t listener_port,
+                                                                 std::size_t address_index) {
+  std::uint16_t& port = ipv6_ports_[{protocol, listener_port, address_index}];
+  if (port != 0) return port;
+  FileDescriptor reservation;
+  if (open_reservation(protocol, {"::1", 0}, /*reuses_address=*/false, reservation) != 0)
+    return std::nullopt;
+  port = get_bound_endpoint(reservation.get()).value().port;
+  add_reservation(protocol, std::move(reservation));
+  return port;
+}
+
 bool PortReservations::has_listener(Protocol protocol, const Endpoint& endpoint) const {
   const auto entry =
       sockets_.find({protocol, endpoint.port, endpoint.address == "::" ? "::1" : endpoint.address});

@@ -75,12 +75,16 @@ const std::string& PrivatePort::Listener::assign_address(const std::string& requ
 }
 
 std::optional<std::string> PrivatePort::Listener::find_requested_address(
-    const std::string& bound_address) const {
-  for (const auto& [requested, assigned] : assigned_addresses) {
-    if (assigned == bound_address) return requested;
+    const Endpoint& bound) const {
+  for (const auto& [requested, port] : ipv6_ports) {
+    if (bound.port == port && bound.address == "::1") return requested;
   }
-  if (bound_address == "::") return bound_address;
-  if (bound_address == "::1" && !ipv6_address.empty()) return ipv6_address;
+  if (bound.port != endpoint.port) return std::nullopt;
+  for (const auto& [requested, assigned] : assigned_addresses) {
+    if (assigned == bound.address) return requested;
+  }
+  if (bound.address == "::") return bound.address;
+  if (bound.address == "::1" && !ipv6_address.empty()) return ipv6_address;
   return std::nullopt;
 }
 
@@ -95,26 +99,69 @@ PrivatePort::Listener* PrivatePort::find_bound_listener(int socket) {
   const bool is_for_ipv6 =
       accepts_ipv6_clients_ && (bound->address == "::1" || bound->address == "::");
   for (Listener& listener : listeners_) {
-    if (get_socket_protocol(socket) == listener.protocol && bound->port == listener.endpoint.port &&
-        (is_for_ipv6 || bound->address == listener.endpoint.address || find_route(socket)))
+    if (get_socket_protocol(socket) != listener.protocol) continue;
+    if (*bound == listener.endpoint || (is_for_ipv6 && bound->port == listener.endpoint.port) ||
+        (listener.endpoint.address != "::1" && listener.find_requested_address(*bound)))
       return &listener;
   }
   return nullptr;
 }
 
-std::optional<PrivatePort::SocketRoute> PrivatePort::find_route(int socket) const {
+std::vector<PrivatePort::SocketRoute> PrivatePort::find_routes(int socket) const {
   const std::optional<Endpoint> bound = get_bound_endpoint(socket);
-  if (!bound || get_socket_protocol(socket) != Protocol::Tcp || get_endpoint().address == "::1")
-    return std::nullopt;
+  if (!bound || get_endpoint().address == "::1") return {};
   for (const Listener& listener : listeners_) {
-    if (listener.protocol != Protocol::Tcp || listener.endpoint.port != bound->port) continue;
-    const auto requested = listener.find_requested_address(bound->address);
-    if (!requested || bound->address.starts_with("::")) continue;
-    if (requested == "::" ? listener.is_wildcard_dual_stack
-                          : requested->find(':') == std::string::npos)
-      return SocketRoute{{*requested, *bound}, *bound == listener.endpoint};
+    const auto requested = listener.find_requested_address(*bound);
+    if (!requested || get_socket_protocol(socket) != listener.protocol) continue;
+    const std::uint16_t port = listener.endpoint.port;
+    const bool is_dual_stack = requested == "::" && listener.is_wildcard_dual_stack;
+    // A service that is configured with the private port leaves the public addresses to the guard.
+    const bool is_public = listener.service_port != port && !is_loopback({*requested, port});
+    const bool lacks_family = is_dual_stack && accepts_ipv6_clients_ && bound->address != "::";
+    const auto make_route = [&](const Endpoint& backend) {
+      return SocketRoute{
+          {*requested, backend, listener.protocol, port, is_dual_stack, is_public},
+          !lacks_family && (backend == listener.endpoint || backend == Endpoint{"::1", port})};
+    };
+    if (bound->address != "::") return {make_route(*bound)};
+    const auto ipv4_entry = listener.assigned_addresses.find("::");
+    if (ipv4_entry == listener.assigned_addresses.end()) return {};
+    return {make_route({ipv4_entry->second, port}), make_route({"::1", port})};
   }
-  return std::nullopt;
+  return {};
+}
+
+bool PrivatePort::lacks_udp_receiver(const BackendRoute& route) const {
+  return route.protocol == Protocol::Udp && reservations_ != nullptr &&
+         std::ranges::none_of(listeners_, &Listener::has_unobservable_socket) &&
+         !reservations_->has_listener(Protocol::Udp, route.backend);
+}
+
+Endpoint PrivatePort::choose_endpoint(Listener& listener, const std::string& requested_address,
+                                      int socket) const {
+  const std::uint16_t port = listener.endpoint.port;
+  const bool is_ipv6_only = requested_address == "::"
+                                ? is_ipv6_only_socket(socket)
+                                : requested_address.find(':') != std::string::npos;
+  if (reservations_ != nullptr && is_ipv6_only && !listener.ipv6_address.empty() &&
+      requested_address != listener.ipv6_address) {
+    auto& ports = listener.ipv6_ports;
+    if (requested_address == "::") listener.is_wildcard_dual_stack = false;
+    if (!ports.contains(requested_address) && ports.size() < kMaxBackendRouteCount) {
+      if (const auto reserved =
+              reservations_->reserve_ipv6_port(listener.protocol, port, ports.size()))
+        ports[requested_address] = *reserved;
+    }
+    if (ports.contains(requested_address)) return {"::1", ports[requested_address]};
+  }
+  const std::string address = choose_address(listener, requested_address, socket);
+  // IPv4 clients reach a socket at "::" through its assigned address.
+  if (address == "::" && reservations_ != nullptr) {
+    Endpoint ipv4_endpoint{listener.assign_address(address, /*is_ipv6_socket=*/true), port};
+    // The bind to an endpoint that cannot be reserved fails.
+    if (!reservations_->reserve_endpoint(listener.protocol, ipv4_endpoint)) return ipv4_endpoint;
+  }
+  return {address, port};
 }
 
 std::string PrivatePort::choose_address(Listener& listener, const std::string& requested_address,
@@ -138,12 +185,18 @@ void PrivatePort::release_closed_addresses(Listener& listener) const {
     return reservations_->has_listener(Protocol::Udp, {address, listener.endpoint.port});
   };
   if (listener.has_unobservable_socket || is_open("::1") ||
+      std::ranges::any_of(
+          listener.ipv6_ports,
+          [&](const auto& entry) {
+            return reservations_->has_listener(Protocol::Udp, {"::1", entry.second});
+          }) ||
       std::ranges::any_of(listener.assigned_addresses,
                           [&](const auto& entry) { return is_open(entry.second); })) {
     return;
   }
   listener.assigned_addresses.clear();
   listener.ipv6_address.clear();
+  listener.ipv6_ports.clear();
   listener.is_endpoint_assigned = false;
 }
 
@@ -166,14 +219,16 @@ bool PrivatePort::translate_socket_name(int task_id, const Registers& registers,
   const auto endpoint = get_bound_endpoint(socket);
   const auto capacity = read_task_value<std::uint32_t>(task_id, registers.rdx);
   if (!endpoint || !capacity) return false;
-  const auto listener = std::ranges::find(
-      listeners_, endpoint->port, [](const Listener& entry) { return entry.endpoint.port; });
+  const auto listener = std::ranges::find_if(listeners_, [&](const Listener& entry) {
+    return entry.protocol == get_socket_protocol(socket) &&
+           (entry.endpoint.port == endpoint->port || entry.find_requested_address(*endpoint));
+  });
   if (listener == listeners_.end()) return false;
   // With a transparent guard, the service can then open data ports that its client reaches.
   Bytes address = find_public_socket_name(socket);
   // A successor that inherits a listener compares its name with its own configuration.
   if (get_socket_protocol(socket) == Protocol::Tcp && read_peer_name(socket).empty()) {
-    if (const auto requested = listener->find_requested_address(endpoint->address))
+    if (const auto requested = listener->find_requested_address(*endpoint))
       write_address(address, *requested, is_ipv6_socket(socket));
   }
   Bytes port;
@@ -197,9 +252,11 @@ bool PrivatePort::handle_syscall(int task_id, int process_id, const Registers& r
   if (registers.orig_rax == SYS_getsockname)
     return translate_socket_name(task_id, registers, socket.get());
   if (!is_bind) {
-    const std::optional<SocketRoute> route = find_route(socket.get());
+    const std::vector<SocketRoute> routes = find_routes(socket.get());
     Listener* const listener = find_bound_listener(socket.get());
-    if (listener != nullptr && (!route || route->is_default)) listener->is_listening = true;
+    if (listener != nullptr &&
+        (routes.empty() || std::ranges::any_of(routes, &SocketRoute::is_default)))
+      listener->is_listening = true;
     if (const auto bound = get_bound_endpoint(socket.get()); bound && reservations_ != nullptr)
       reservations_->admit_service_socket(socket.get(), Protocol::Tcp, bound->port);
     return false;
@@ -214,8 +271,7 @@ bool PrivatePort::handle_syscall(int task_id, int process_id, const Registers& r
   if (listener == listeners_.end()) return false;
   const bool is_live_udp = listener->protocol == Protocol::Udp && reservations_ != nullptr;
   if (is_live_udp) release_closed_addresses(*listener);
-  const Endpoint assigned{choose_address(*listener, requested->address, socket.get()),
-                          listener->endpoint.port};
+  const Endpoint assigned = choose_endpoint(*listener, requested->address, socket.get());
   const int error_number =
       reservations_ != nullptr
           ? reservations_->bind_service_socket(socket.get(), listener->protocol, assigned)

@@ -25,7 +25,8 @@ class PrivatePort {
               const std::vector<PrivateListener>& extra_listeners, std::uint16_t service_port = 0);
 
   // For a transparent guard, which cannot change a client's address family: each port is also
-  // reachable at ::1 if the service binds it for IPv6. Call it before the first bind.
+  // reachable at ::1 if the service binds it for IPv6, and each further IPv6 address gets another
+  // port of ::1. Call it before the first bind.
   void accept_ipv6_clients() { accepts_ipv6_clients_ = get_endpoint().address != "::1"; }
 
   // For a live service: reserves its endpoints, and binds only reserved ones. Call it after
@@ -58,13 +59,14 @@ class PrivatePort {
 
   struct SocketRoute {
     BackendRoute route;
-    bool is_default = false;  // route.backend is its listener's endpoint.
+    bool is_default = false;  // The guard reaches the socket without the route.
 
     bool operator==(const SocketRoute&) const = default;
   };
-  // For a private TCP socket for which the service has requested an IPv4 address, or a dual-stack
-  // "::" that became one.
-  [[nodiscard]] std::optional<SocketRoute> find_route(int socket) const;
+  // Empty unless the socket is private. A socket at "::" has a route for each address family.
+  [[nodiscard]] std::vector<SocketRoute> find_routes(int socket) const;
+  // True if no UDP socket at route.backend receives new clients, as when all are connected.
+  [[nodiscard]] bool lacks_udp_receiver(const BackendRoute& route) const;
 
  private:
   struct Listener {
@@ -76,12 +78,12 @@ class PrivatePort {
     bool is_listening = false;
     bool is_wildcard_dual_stack = false;   // The latest bind to "::" was without IPV6_V6ONLY.
     bool has_unobservable_socket = false;  // PortReservations::has_listener has missed a UDP one.
-    std::string ipv6_address;              // The requested address that IPv6 clients reach.
+    std::string ipv6_address;              // The requested address at ::1 and endpoint.port.
+    std::map<std::string, std::uint16_t> ipv6_ports;  // At ::1, by further requested address.
 
     [[nodiscard]] const std::string& assign_address(const std::string& requested_address,
                                                     bool is_ipv6_socket);
-    [[nodiscard]] std::optional<std::string> find_requested_address(
-        const std::string& bound_address) const;
+    [[nodiscard]] std::optional<std::string> find_requested_address(const Endpoint& bound) const;
   };
 
   [[nodiscard]] const Listener* find_missing_listener() const;
@@ -92,6 +94,8 @@ class PrivatePort {
   void release_closed_addresses(Listener& listener) const;
   [[nodiscard]] std::string choose_address(Listener& listener, const std::string& requested_address,
                                            int socket) const;
+  [[nodiscard]] Endpoint choose_endpoint(Listener& listener, const std::string& requested_address,
+                                         int socket) const;
 
   std::vector<Listener> listeners_;
   bool accepts_ipv6_clients_ = false;
