@@ -22,12 +22,22 @@ ByteView find_extension(SSL* connection, unsigned type) {
   return {reinterpret_cast<const char*>(data), length};
 }
 
+// The extension is a length byte and a list of two-byte versions (RFC 8446, 4.2.1).
+bool offers_tls13(SSL* connection) {
+  const ByteView versions = find_extension(connection, TLSEXT_TYPE_supported_versions);
+  for (std::size_t offset = 1; offset < versions.size(); offset += 2) {
+    if (versions.substr(offset, 2) == "\x03\x04") return true;
+  }
+  return false;
+}
+
 int handle_client_hello(SSL* connection, int* /*alert*/, void* /*argument*/) {
   ProtocolNegotiation& negotiation = get_negotiation(connection);
   if (negotiation.choice) return SSL_CLIENT_HELLO_SUCCESS;
   negotiation.offer = parse_protocol_offer(
       find_extension(connection, TLSEXT_TYPE_server_name),
       find_extension(connection, TLSEXT_TYPE_application_layer_protocol_negotiation));
+  negotiation.offer.excludes_tls13 = !offers_tls13(connection);
   if (negotiation.offer.protocols.empty()) return SSL_CLIENT_HELLO_SUCCESS;
   if (negotiation.is_deferred) return SSL_CLIENT_HELLO_RETRY;
   negotiation.choice = negotiation.offer.get_preferred_protocol();

@@ -17,6 +17,7 @@ struct ProtocolOffer {
 
   std::string server_name;
   std::vector<Bytes> protocols;
+  bool excludes_tls13 = false;
 
   // HTTP/1.1 if it is offered, or else the first. Requires a protocol.
   [[nodiscard]] const Bytes& get_preferred_protocol() const;

@@ -162,6 +162,7 @@ Stream Stream::create_client(const ProtocolOffer& offer) {
     if (!name.empty()) list += static_cast<char>(name.size()) + name;
   }
   SSL_set_alpn_protos(connection, reinterpret_cast<const unsigned char*>(list.data()), list.size());
+  if (offer.excludes_tls13) SSL_set_max_proto_version(connection, TLS1_2_VERSION);
   SSL_set_connect_state(connection);
   return stream;
 }
@@ -186,7 +187,9 @@ Bytes Stream::get_application_protocol() const {
 }
 
 Stream Stream::connect(const ClientRequest& request, TicketCache* tickets) {
-  Stream stream = create_client({request.server_name, {request.application_protocol}});
+  Stream stream = create_client({request.server_name,
+                                 {request.application_protocol},
+                                 request.excludes_tls13 || request.is_limited_to_tls12});
   SSL* const connection = stream.connection_.get();
   if (connection == nullptr) return stream;
   if (std::vector<int> groups = request.groups; !groups.empty())
@@ -200,7 +203,6 @@ Stream Stream::connect(const ClientRequest& request, TicketCache* tickets) {
       stream.has_offered_ticket_ = SSL_set_session(connection, session.get()) == 1;
     }
   }
-  if (request.is_limited_to_tls12) SSL_set_max_proto_version(connection, TLS1_2_VERSION);
   stream.advance_handshake();
   return stream;
 }
@@ -290,7 +292,8 @@ ClientRequest Stream::get_client_request() const {
   TlsParameters parameters = get_parameters();
   return {.server_name = std::move(parameters.server_name),
           .application_protocol = std::move(parameters.application_protocol),
-          .groups = list_shared_groups(connection_.get())};
+          .groups = list_shared_groups(connection_.get()),
+          .excludes_tls13 = SSL_version(connection_.get()) < TLS1_3_VERSION};
 }
 
 void Stream::advance_handshake() {

@@ -83,6 +83,17 @@ def test_service_chooses_the_application_protocol(host, version):
             assert reader.readline().decode() == f"depot.test {expected}\n"
 
 
+@pytest.mark.parametrize("protocols", [[], ["h2"], ["h2", "http/1.1"]])
+def test_service_that_requires_tls13_serves_no_earlier_version(create_cluster, protocols):
+    (host,) = cluster = create_cluster(1)
+    add_tls_service(host, "tls13")
+    cluster.start()
+    for _ in range(2):
+        with pytest.raises((ssl.SSLError, ConnectionError)):
+            send_command(host, b"request", protocols=protocols, version=ssl.TLSVersion.TLSv1_2)
+        assert send_command(host, b"request", protocols=protocols).startswith(b"depot.test")
+
+
 def test_service_that_ignores_http1_is_offered_the_other_protocols(create_cluster):
     (host,) = cluster = create_cluster(1)
     add_tls_service(host, "h2")

@@ -2,6 +2,7 @@
 
 proxy expects a PROXY header, h2 supports only that protocol, and late accepts only after SIGUSR1.
 sigpipe serves one client at a time, and ends when it writes to a connection that was reset.
+tls13 refuses earlier versions.
 """
 
 import contextlib
@@ -19,6 +20,8 @@ context.load_cert_chain(certificate_path, key_path)
 context.set_alpn_protocols(["h2"] if "h2" in options else ["http/1.1", "h2"])
 context.options &= ~ssl.OP_IGNORE_UNEXPECTED_EOF
 context.sni_callback = lambda connection, name, _: setattr(connection, "requested_name", name)
+if "tls13" in options:
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
 endings = []
 
 

@@ -109,7 +109,8 @@ tls::Stream TcpConnection::start_backend_handshake() {
   is_offer_reduced_ = !is_http1_refused_ && offer->protocols.size() > 1 &&
                       offer->get_preferred_protocol() == tls::kHttp1Protocol;
   if (!is_offer_reduced_) return tls::Stream::connect_with_offer(*offer);
-  return tls::Stream::connect_with_offer({offer->server_name, {Bytes(tls::kHttp1Protocol)}});
+  return tls::Stream::connect_with_offer(
+      {offer->server_name, {Bytes(tls::kHttp1Protocol)}, offer->excludes_tls13});
 }
 
 }  // namespace tocsin
