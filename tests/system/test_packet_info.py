@@ -69,7 +69,8 @@ def test_dnsmasq_answers_only_its_own_network(package_path, tmp_path, setting):
                 assert not is_answered(host, wan, option, 1)
 
 
-def test_apache_serves_the_site_of_each_address(package_path, tmp_path):
+@pytest.mark.parametrize("families", ["", "AF_UNIX AF_INET AF_INET6"], ids=["all", "no_netlink"])
+def test_apache_serves_the_site_of_each_address(package_path, tmp_path, families):
     addresses = ["198.51.100.1", "198.51.100.3", "[2001:db8:2::1]", "[2001:db8:2::3]"]
     with create_systemd_host(package_path, tmp_path) as host:
         host.run_shell(WAN_SCRIPT)
@@ -79,6 +80,8 @@ def test_apache_serves_the_site_of_each_address(package_path, tmp_path):
             host.write_file(f"/var/www/{index}/index.html", address)
             site = f"<VirtualHost {address}:80>\nDocumentRoot /var/www/{index}\n</VirtualHost>\n"
             host.write_file(f"/etc/apache2/sites-enabled/{index}.conf", site)
+        settings = f"[Service]\nRestrictAddressFamilies={families}\n"
+        host.write_file("/etc/systemd/system/apache2.service.d/hardening.conf", settings)
         host.install_example("apache")
         host.start_unit("apache2")
         host.wait_until_serving()

@@ -1,5 +1,6 @@
 #include "supervisor/linux/protocol.h"
 
+#include "platform/linux/network/socket_diagnostics.h"
 #include "sandbox/linux/confinement/descriptor_message.h"
 #include "sandbox/linux/spec/spec_encoding.h"
 #include "supervisor/protocol.pb.h"
@@ -190,6 +191,9 @@ Result<> send_agent_request(int socket, const AgentRequest& request) {
   message.set_version(kProtocolVersion);
   if (const auto* settings = std::get_if<SupervisorSettings>(&request)) {
     encode_settings(*settings, *message.mutable_settings());
+    // The supervisor runs in the service's unit, which may deny it AF_NETLINK.
+    if (const FileDescriptor diagnostics = open_diagnostics_socket(); diagnostics.is_valid())
+      return send_descriptor_message(socket, message.SerializeAsString(), {diagnostics.get()});
   } else if (const auto* refusal = std::get_if<SupervisorRefusal>(&request)) {
     message.set_refusal(refusal->reason);
   } else if (const auto* update = std::get_if<FilterUpdate>(&request)) {
@@ -205,7 +209,11 @@ Result<> send_agent_request(int socket, const AgentRequest& request) {
 Result<AgentRequest> receive_agent_request(int socket) {
   TOCSIN_ASSIGN_OR_RETURN(received, receive_descriptor_message(socket));
   TOCSIN_ASSIGN_OR_RETURN(message, parse_message<wire::AgentMessage>(received.payload));
-  if (message.has_settings()) return decode_settings(message.settings());
+  if (message.has_settings()) {
+    if (!received.descriptors.empty())
+      set_fallback_diagnostics_socket(std::move(received.descriptors.front()));
+    return decode_settings(message.settings());
+  }
   if (message.has_refusal()) return SupervisorRefusal{message.refusal()};
   if (message.has_restart()) return RestartRequest{message.restart()};
   if (message.has_filter_update()) {

@@ -5,7 +5,10 @@
 #include <net/if.h>
 
 #include <algorithm>
+#include <cstdlib>
 
+#include "common/text.h"
+#include "platform/files.h"
 #include "platform/linux/network/service_socket.h"
 
 namespace tocsin {
@@ -23,6 +26,23 @@ LocalAddress find_only_link(const std::vector<LocalAddress>& local_addresses) {
              : *first;
 }
 
+// Unlike getifaddrs, it needs no AF_NETLINK.
+std::vector<LocalAddress> read_ipv6_addresses() {
+  constexpr std::size_t kDigitCount = 2 * sizeof(in6_addr);
+  std::vector<LocalAddress> addresses;
+  for (const std::string& line :
+       split_words(read_file("/proc/self/net/if_inet6").value_or(""), "\n")) {
+    if (line.size() <= kDigitCount) continue;
+    std::string text = line.substr(0, 4);
+    for (std::size_t offset = 4; offset < kDigitCount; offset += 4)
+      text += ":" + line.substr(offset, 4);
+    const auto interface_index =
+        static_cast<unsigned>(std::strtoul(&line[kDigitCount], nullptr, 16));
+    addresses.push_back({to_mapped_address(text), interface_index});
+  }
+  return addresses;
+}
+
 }  // namespace
 
 in6_addr to_mapped_address(const std::string& text) {
@@ -35,7 +55,7 @@ in6_addr to_mapped_address(const std::string& text) {
 std::vector<LocalAddress> list_local_addresses() {
   std::vector<LocalAddress> addresses;
   ifaddrs* entries = nullptr;
-  if (getifaddrs(&entries) != 0) return addresses;
+  if (getifaddrs(&entries) != 0) return read_ipv6_addresses();
   for (const ifaddrs* entry = entries; entry != nullptr; entry = entry->ifa_next) {
     const int family = entry->ifa_addr != nullptr ? entry->ifa_addr->sa_family : AF_UNSPEC;
     if (family != AF_INET && family != AF_INET6) continue;

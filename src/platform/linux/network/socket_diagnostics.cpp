@@ -1,5 +1,6 @@
 #include "platform/linux/network/socket_diagnostics.h"
 
+#include <fcntl.h>
 #include <linux/inet_diag.h>
 #include <linux/rtnetlink.h>
 #include <linux/sock_diag.h>
@@ -47,9 +48,21 @@ std::uint16_t split_address(const sockaddr* address, std::uint32_t* address_word
   return ipv4_address->sin_port;
 }
 
+FileDescriptor& get_fallback_socket() {
+  static FileDescriptor fallback;
+  return fallback;
+}
+
 }  // namespace
 
+void set_fallback_diagnostics_socket(FileDescriptor socket) {
+  get_fallback_socket().reset();
+  if (!open_diagnostics_socket().is_valid()) get_fallback_socket() = std::move(socket);
+}
+
 FileDescriptor open_diagnostics_socket() {
+  if (get_fallback_socket().is_valid())
+    return FileDescriptor(fcntl(get_fallback_socket().get(), F_DUPFD_CLOEXEC, 0));
   return FileDescriptor(
       socket(AF_NETLINK, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_SOCK_DIAG));
 }

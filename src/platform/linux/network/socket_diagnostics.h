@@ -15,6 +15,10 @@ namespace tocsin {
 
 using DiagnosticsBuffer = std::array<nlmsghdr, 128>;
 
+// In a process that may not create netlink sockets, open_diagnostics_socket then duplicates
+// `socket`. Such a process must make all its queries from one thread.
+void set_fallback_diagnostics_socket(FileDescriptor socket);
+
 // `source` is the socket's own address for TCP, and its peer's for UDP. Returns false if the socket
 // does not exist, and also if the protocol's module is missing.
 [[nodiscard]] bool request_diagnostics(int diagnostics_socket, Protocol protocol,
