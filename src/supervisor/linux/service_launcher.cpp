@@ -89,6 +89,10 @@ Result<SeccompProgram> compile_live_policy(bool translates_port, bool translates
                       {{1, Condition::MaskedEqual, level}, {2, Condition::MaskedEqual, option}});
     }
   }
+  for (const unsigned option : {SO_ATTACH_REUSEPORT_CBPF, SO_ATTACH_REUSEPORT_EBPF}) {
+    policy.add_rule(kTraceSyscall, SYS_setsockopt,
+                    {{1, Condition::MaskedEqual, SOL_SOCKET}, {2, Condition::MaskedEqual, option}});
+  }
   // Reading without consuming.
   policy.add_rule(kTraceSyscall, SYS_recvfrom, {{3, Condition::AllBitsSet, MSG_PEEK}});
   policy.add_rule(kTraceSyscall, SYS_recvmsg, {{2, Condition::AllBitsSet, MSG_PEEK}});

@@ -405,6 +405,8 @@ void ServiceRun::handle_seccomp_stop(int task_id, const Registers& registers) {
     const bool has_changed =
         recorder_.record_library(task_id, static_cast<int>(registers.r8), !is_ready_);
     if (has_changed && is_ready_) schedule_build_report();
+  } else if (registers.orig_rax == SYS_setsockopt) {
+    steering_programs_.defer_program(task_id, registers);
   } else if (is_message_syscall(registers)) {
     has_peeked_ =
         has_peeked_ || (is_peek(registers) && is_input_syscall(task_id, registers, port_));
@@ -431,6 +433,8 @@ void ServiceRun::handle_bind_or_listen(int task_id, const Registers& registers) 
     return skip_syscall(task_id, registers, -EPERM);
   }
   const bool is_performed = port_.handle_syscall(task_id, process_id, registers);
+  if (registers.orig_rax == SYS_bind)
+    steering_programs_.attach_deferred_program(task_id, registers);
   if (registers.orig_rax == SYS_listen || (registers.orig_rax == SYS_bind && is_performed)) {
     const FileDescriptor socket =
         duplicate_task_descriptor(task_id, process_id, static_cast<int>(registers.rdi));

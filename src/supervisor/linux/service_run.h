@@ -18,6 +18,7 @@
 #include "supervisor/linux/route_table.h"
 #include "supervisor/linux/service_launcher.h"
 #include "supervisor/linux/service_processes.h"
+#include "supervisor/linux/steering_programs.h"
 #include "supervisor/linux/timeout_keeper.h"
 #include "supervisor/linux/transfer_keeper.h"
 
@@ -137,6 +138,7 @@ class ServiceRun {
   CrashMonitor crash_monitor_;
   TimeoutKeeper timeout_keeper_;
   TransferKeeper transfer_keeper_;
+  SteeringPrograms steering_programs_;
   std::optional<PacketInfoTranslator> packet_info_;
   LiveFilters filters_{task_ids_, report_event_};
 
