@@ -140,3 +140,40 @@ def test_clients_follow_a_socket_that_was_bound_before_the_first_closed(start_se
     host = start_service(REBINDING_SOURCE, *arguments, protocol=protocol)
     assert fetch_reply(host, b"rebind", protocol, address="127.0.0.3") == "127.0.0.3"
     assert fetch_reply(host, protocol=protocol, timeout_seconds=10) == "127.0.0.1"
+
+
+# It binds two addresses. "reply" answers through the other socket, "upstream" connects the second
+# socket to another server, and "client" connects the receiving socket to its client.
+SOCKET_PAIR_SOURCE = """
+import select, socket, sys
+mode, *addresses = sys.argv[1:]
+servers = [socket.socket(type=socket.SOCK_DGRAM) for _ in addresses]
+for server, address in zip(servers, addresses):
+    server.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    server.bind((address, 8000))
+if mode == "upstream":
+    servers[1].connect(("127.0.0.1", 8001))
+while server := select.select(servers, [], [])[0][0]:
+    index, peer = servers.index(server), server.recvfrom(100)[1]
+    if mode == "client":
+        server.connect(peer)
+    servers[1 - index if mode == "reply" else index].sendto(addresses[index].encode(), peer)
+"""
+
+
+@pytest.mark.parametrize("mode, expected", [("reply", "127.0.0.1"), ("upstream", "0.0.0.0")])
+def test_udp_service_can_use_a_second_socket_for_output(start_service, mode, expected):
+    host = start_service(SOCKET_PAIR_SOURCE, mode, "0.0.0.0", "127.0.0.1", protocol="udp")
+    wait_until(lambda: fetch_reply(host, protocol="udp", timeout_seconds=1) == expected)
+
+
+def test_udp_client_keeps_a_socket_that_has_connected_to_it(start_service):
+    host = start_service(SOCKET_PAIR_SOURCE, "client", "127.0.0.3", "127.0.0.1", protocol="udp")
+    report_count = len(host.read_events("service_started"))
+    with socket.socket(type=socket.SOCK_DGRAM) as client:
+        client.settimeout(TIMEOUT_SECONDS)
+        client.connect(("127.0.0.1", host.port))
+        for _ in range(2):
+            client.send(b"request")
+            assert client.recv(100) == b"127.0.0.1"
+            wait_until(lambda: len(host.read_events("service_started")) > report_count)
