@@ -10,4 +10,6 @@
   each further IPv6 address gets a reserved port of `::1`. Moving the endpoint at `bind` was rejected: servers open the
   new socket before they close the old one.
 - **Limits.** Replicas use the first socket. So do clients with `backend = "[::1]:PORT"`, and UDP and IPv6 clients on Windows.
+  Without `transparent`, a first socket at 0.0.0.0 or 127.0.0.1 still gets the clients of `::` or `::1`. Routing them to the IPv6
+  socket was tried: it sees the peer `::ffff:127.0.0.1`, which the protected mode of Redis refuses.
 - **Test.** `test_each_address_reaches_its_own_socket`, `test_each_address_of_both_families_reaches_its_own_socket`.

@@ -17,7 +17,7 @@ ip address add 2001:db8::3/64 dev server0 nodad
 ip -n client address add 2001:db8::2/64 dev client0 nodad
 """
 PUBLIC_ADDRESSES = [SERVER_ADDRESS, "192.0.2.3", "2001:db8::1", "2001:db8::3"]
-# Each word of /opt/addresses gets a TCP and a UDP socket, which reply with that word and their port.
+# Each word of /opt/addresses gets a TCP and a UDP socket, which reply with that word and the port.
 # "dual" stands for "::" without IPV6_V6ONLY.
 SERVER_SOURCE = """
 import select, socket
@@ -75,7 +75,12 @@ def restart_server(host, names):
 
 
 @pytest.fixture(params=ADOPTION_OPTIONS)
-def host(package_path, tmp_path, request):
+def mode(request):
+    return request.param
+
+
+@pytest.fixture
+def host(package_path, tmp_path, mode):
     with create_systemd_host(package_path, tmp_path) as systemd_host:
         systemd_host.run_shell(ADDRESS_SCRIPT)
         systemd_host.write_file("/opt/server.py", SERVER_SOURCE)
@@ -85,12 +90,12 @@ def host(package_path, tmp_path, request):
         systemd_host.write_file("/etc/systemd/system/sites.service", unit)
         systemd_host.start_unit("sites tocsin")
         wait_until(lambda: len(fetch_replies(systemd_host, SERVER_ADDRESS, 1)) == 2)
-        systemd_host.run("service", "adopt", "sites", "--apply", *ADOPTION_OPTIONS[request.param])
+        systemd_host.run("service", "adopt", "sites", "--apply", *ADOPTION_OPTIONS[mode])
         yield systemd_host
 
 
 def test_each_address_of_both_families_reaches_its_own_socket(host):
-    addresses = ["127.0.0.1", "::1", *PUBLIC_ADDRESSES]
+    addresses = [*PUBLIC_ADDRESSES, "127.0.0.1", "::1"]
     restart_server(host, addresses)
     assert_sockets(host, {address: address for address in addresses})
     host.run("service", "restart", "sites", "--force")
@@ -111,13 +116,20 @@ def test_client_of_an_unbound_address_reaches_no_socket(host):
         assert_sockets(host, {bound_address: names[-1], "127.0.0.1": "127.0.0.1"})
 
 
-def test_wildcard_gets_the_clients_of_addresses_without_a_socket(host):
+def test_wildcard_gets_the_clients_of_addresses_without_a_socket(host, mode):
     restart_server(host, ["127.0.0.1", "dual"])
     assert_sockets(host, {"127.0.0.1": "127.0.0.1"} | dict.fromkeys(PUBLIC_ADDRESSES, "dual"))
     restart_server(host, ["127.0.0.1", "::1", "0.0.0.0", "::"])
-    assert_sockets(host, {"::1": "::1", "2001:db8::3": "::", "192.0.2.3": "0.0.0.0"})
+    assert_sockets(host, {"::1": "127.0.0.1" if mode == "plain" else "::1"})
+    assert_sockets(host, {"2001:db8::3": "::", "192.0.2.3": "0.0.0.0"})
 
 
 def test_service_with_only_a_loopback_socket_gets_every_client(host):
     restart_server(host, ["127.0.0.1"])
     assert_sockets(host, {SERVER_ADDRESS: "127.0.0.1", "192.0.2.3": "127.0.0.1"})
+
+
+def test_ipv4_socket_stands_for_its_ipv6_equivalent_behind_a_plain_guard(host, mode):
+    for names, address in [(["127.0.0.1", "::1"], "::1"), (["0.0.0.0", "::"], "2001:db8::1")]:
+        restart_server(host, names)
+        assert_sockets(host, {address: names[0] if mode == "plain" else names[1]})

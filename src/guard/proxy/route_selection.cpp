@@ -25,6 +25,19 @@ RouteMatch match_route(const ServiceRoute& route, const asio::ip::address& desti
   return route.is_dual_stack ? RouteMatch::DualStack : RouteMatch::OtherFamily;
 }
 
+// Without `transparent`, an IPv6 socket sees the peer ::ffff:127.0.0.1, which a service's rules for
+// 127.0.0.1 may not match. So a first socket at 0.0.0.0 or 127.0.0.1 stands for "::" or ::1.
+bool has_ipv4_default(std::span<const ServiceRoute> routes, const SocketAddress& default_backend,
+                      const asio::ip::address& address) {
+  if (address.is_v4() || !(address.is_unspecified() || address.is_loopback())) return false;
+  const asio::ip::address equivalent =
+      address.is_loopback() ? asio::ip::address_v4::loopback() : asio::ip::address_v4::any();
+  return std::ranges::any_of(routes, [&](const ServiceRoute& route) {
+    return route.backend == default_backend && route.public_address == equivalent &&
+           !route.is_closed;
+  });
+}
+
 }  // namespace
 
 std::optional<SocketAddress> select_route(std::span<const ServiceRoute> routes,
@@ -33,7 +46,7 @@ std::optional<SocketAddress> select_route(std::span<const ServiceRoute> routes,
                                           bool is_wildcard_listener) {
   // Routes have no scope ID.
   if (destination.is_v6()) destination = asio::ip::address_v6(destination.to_v6().to_bytes());
-  SocketAddress backend = default_backend;
+  const ServiceRoute* best_route = nullptr;
   RouteMatch best_match = RouteMatch::None;
   bool has_open_socket = false;
   bool has_closed_socket = false;
@@ -48,13 +61,16 @@ std::optional<SocketAddress> select_route(std::span<const ServiceRoute> routes,
     // A transparent connection has its client's family, which a trusted proxy's may differ from.
     if (match < best_match && route.backend.protocol() == default_backend.protocol()) {
       best_match = match;
-      backend = route.backend;
+      best_route = &route;
     }
   }
   const bool is_unbound = best_match == RouteMatch::None && has_public_route &&
                           is_wildcard_listener && !destination.is_unspecified();
   if (!has_open_socket && (has_closed_socket || is_unbound)) return std::nullopt;
-  return backend;
+  if (best_route == nullptr ||
+      has_ipv4_default(routes, default_backend, best_route->public_address))
+    return default_backend;
+  return best_route->backend;
 }
 
 }  // namespace tocsin

@@ -262,6 +262,19 @@ Result<> TcpConnection::read_proxy_header() {
   return {};
 }
 
+bool TcpConnection::update_backend_address() {
+  const std::optional<SocketAddress> address =
+      service_.routes.empty()
+          ? get_backend_address()
+          : select_backend_address(get_local_address(client_.get_descriptor()).address());
+  if (address) {
+    backend_address_ = *address;
+  } else {
+    connect_entry_.leave_queue();
+  }
+  return address.has_value();
+}
+
 TcpConnection::WaitReason TcpConnection::establish_backend() {
   if (!backend_.is_open()) {
     const bool is_gate_closed = inspector_.is_gate_closed(get_current_time());
@@ -270,16 +283,7 @@ TcpConnection::WaitReason TcpConnection::establish_backend() {
       return is_gate_closed ? WaitReason::Gate : WaitReason::Backend;
     }
     if (resume_timer_.is_pending()) return WaitReason::Backend;
-    const std::optional<SocketAddress> address =
-        service_.routes.empty()
-            ? get_backend_address()
-            : select_backend_address(get_local_address(client_.get_descriptor()).address());
-    if (!address) {
-      connect_entry_.leave_queue();
-      return WaitReason::Backend;
-    }
-    backend_address_ = *address;
-    if (!reserve_backlog_slot()) return WaitReason::Backend;
+    if (!update_backend_address() || !reserve_backlog_slot()) return WaitReason::Backend;
     std::ignore = take_backend_change();
     std::optional<asio::ip::address> public_address;
     if (service_.settings.client_address == ClientAddressMode::Transparent && !proxied_server_)

@@ -99,6 +99,8 @@ class TcpConnection final : public ClientSession {
   [[nodiscard]] bool reserve_backlog_slot();
   [[nodiscard]] bool reserve_deferred_backlog_slot();
   void check_connect_progress();
+  // Returns false if the service has no socket for the client's destination.
+  [[nodiscard]] bool update_backend_address();
   void handle_backend_end();
   void handle_unused_backend_end();
   void relay_output();
