@@ -65,7 +65,8 @@ Bug identify_bug(const Bug& use, const Violation& violation,
   }
   if (names.empty() || use.code_location != kUnknownCodeLocation)
     names.push_back(use.code_location);
-  for (const std::string& name : names) {
+  for (std::string& name : names) {
+    name = backend.normalize_code_location(name);
     if (const auto known = known_bugs.find({.code_location = name}); known != known_bugs.end())
       return *known;
   }

@@ -63,6 +63,10 @@ class ReplayBackend {
                                             const CallFrame& /*callee*/) {
     return false;
   }
+  // Replaces module names that differ between replicas.
+  [[nodiscard]] virtual std::string normalize_code_location(const std::string& location) const {
+    return location;
+  }
   // The arguments, the environment and the private files of replicas, which can hold passwords.
   [[nodiscard]] virtual std::vector<Bytes> list_private_texts() const { return {}; }
   // While it is set, an absent program that the input names passes access and stat in native runs

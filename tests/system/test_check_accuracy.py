@@ -336,3 +336,29 @@ def test_copy_may_leave_the_allocation_of_a_biased_pointer(start_toy, method):
     raise_alert(host, b"4 " + b"A" * 100)
     assert run_session(get_backend_port(host), b"1 box", b"4 box") == [b"OK"] * 2
     assert_hits_live_check(host, b"4 " + b"B" * 90)
+
+
+def start_extracting_toy(start_toy, tmp_path):
+    library_path = str(compile_toy("plugin.c", tmp_path, "-shared -fPIC"))
+    (tmp_path / "service").mkdir()
+    return start_toy(
+        "check_gaps.c",
+        "-DHANDLER=call_extracted_library",
+        environment=[f"TOY_LIBRARY={library_path}"],
+        replica={"files": [library_path]},
+        working_directory=str(tmp_path / "service"),
+    )
+
+
+def test_library_with_a_random_name_is_checked(start_toy, tmp_path):
+    host = start_extracting_toy(start_toy, tmp_path)
+    expected = run_session(host.port, b"box")
+    send_trigger(host, b"A" * 96)
+    for run_count in (2, 3, 4):  # Each run has another name.
+        wait_until(lambda count=run_count: len(host.read_events("service_started")) >= count)
+        wait_for_service(host, lambda status: status["covered_filter_count"] == 1)
+        assert run_session(host.port, b"box") == expected
+        assert send_trigger(host, b"C" * 112) in (None, [b""])
+        assert host.get_service_status()["execution_hit_count"] == run_count - 2
+        assert_hits_live_check(host, b"B" * 104)
+    assert len({event["filter_id"] for event in host.read_events("filter_saved")}) == 1

@@ -2,13 +2,13 @@
 
 import pytest
 
-from tests.system.execution_filters import wait_for_service
+from harness.cluster import wait_until
 from tests.system.test_check_accuracy import (
-    compile_toy,
     get_backend_port,
     raise_alert,
     run_session,
     send_trigger,
+    start_extracting_toy,
     start_toy,
 )
 
@@ -33,22 +33,14 @@ def test_overflow_within_the_locals_is_stopped(start_toy):
     assert send_trigger(host, b"B" * 33) != [b"OK 1"]
 
 
-def test_library_with_a_random_name_is_checked(start_toy, tmp_path):
-    library_path = str(compile_toy("plugin.c", tmp_path, "-shared -fPIC"))
-    (tmp_path / "service").mkdir()
-    host = start_toy(
-        "check_gaps.c",
-        "-DHANDLER=call_extracted_library",
-        environment=[f"TOY_LIBRARY={library_path}"],
-        replica={"files": [library_path]},
-        working_directory=str(tmp_path / "service"),
-    )
-    send_trigger(host, b"A" * 96)
-    host.wait_for_filter_count(1)
-    assert wait_for_service(host)["covered_filter_count"] == 1
-
-
 def test_wide_heap_offset_that_a_caller_adds_is_checked(start_toy):
     host = start_toy("heap_offset.c", "-DCOPY=copy_fragment -DPARSE_OFFSET=atol")
     raise_alert(host, b"0000 " + b"A" * 64)
     assert send_trigger(host, b"2064 BBBBBBBB") != [b"OK"]
+
+
+def test_library_with_a_random_name_keeps_the_build(start_toy, tmp_path):
+    host = start_extracting_toy(start_toy, tmp_path)
+    host.run("service", "restart", "toy")
+    wait_until(lambda: len(host.read_events("service_started")) >= 2)
+    assert len({event["build_id"] for event in host.read_events("service_started")}) == 1

@@ -186,14 +186,6 @@ Result<ExecutionFilter> derive_in_named_modules(const Violation& violation,
   return branch_filter;
 }
 
-std::vector<CodeAddress*> list_code_addresses(Violation& violation) {
-  std::vector<CodeAddress*> addresses = {&violation.branch};
-  for (CallFrame& frame : violation.call_stack) addresses.push_back(&frame.address);
-  if (!violation.write) return addresses;
-  for (CallFrame& frame : violation.write->call_stack) addresses.push_back(&frame.address);
-  return addresses;
-}
-
 // A code address has only a file name. Returns the violation for each further file of such a name.
 std::vector<Violation> list_alias_violations(Violation violation, const BuildImages& images) {
   std::set<std::string> modules;
@@ -211,6 +203,14 @@ std::vector<Violation> list_alias_violations(Violation violation, const BuildIma
 }
 
 }  // namespace
+
+std::vector<CodeAddress*> list_code_addresses(Violation& violation) {
+  std::vector<CodeAddress*> addresses = {&violation.branch};
+  for (CallFrame& frame : violation.call_stack) addresses.push_back(&frame.address);
+  if (!violation.write) return addresses;
+  for (CallFrame& frame : violation.write->call_stack) addresses.push_back(&frame.address);
+  return addresses;
+}
 
 Result<ExecutionFilter> derive_execution_filter(const Violation& violation,
                                                 const std::shared_ptr<BuildImages>& images,

@@ -26,4 +26,6 @@ struct TrialSetup {
     const Violation& violation, const std::shared_ptr<BuildImages>& images,
     const TrialSetup& setup);
 
+[[nodiscard]] std::vector<CodeAddress*> list_code_addresses(Violation& violation);
+
 }  // namespace tocsin

@@ -42,6 +42,7 @@ Result<ReplayOutcome> ReplicaBackend::replay_script(const ReplayScript& script,
   // watched addresses come from the other replica.
   if (probes.watch && probes.watch->region == SlotWatch::Region::Stack && !probes.watch->is_guess) {
     if (std::optional<Replica> spare = replicas_.acquire_spare()) {
+      copied_modules_.observe_replica(spare->get_task_ids());
       Result<ReplayOutcome> outcome = spare->replay_script(script, options);
       if (outcome && outcome->write) return outcome;
     }
@@ -67,8 +68,8 @@ Result<ExecutionFilter> ReplicaBackend::derive_execution_filter(const Violation&
     options.conditions.helper_selector = helper_selector_;
     return replica.replay_script(input, options);
   };
-  return tocsin::derive_execution_filter(violation, images_,
-                                         {script, get_settings().probe_request, run_trial});
+  return copied_modules_.derive_filter(violation,
+                                       {script, get_settings().probe_request, run_trial});
 }
 
 std::string ReplicaBackend::explain_replay(const ReplayScript& script) {
@@ -170,6 +171,7 @@ void ReplicaBackend::prepare_first_check() {
 Result<Replica> ReplicaBackend::acquire_replica(ReplicaUse use) {
   Result<Replica> replica = replicas_.acquire(use);
   replica_error_ = replica ? "" : replica.error().message;
+  if (replica) copied_modules_.observe_replica(replica->get_task_ids());
   return replica;
 }
 

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "execution_filter/linux/code/module_image.h"
+#include "execution_filter/linux/copied_modules.h"
 #include "sandbox/linux/replay/replica_pool.h"
 #include "trace/tracer.h"
 #include "verifier/replay_backend.h"
@@ -23,6 +24,9 @@ class ReplicaBackend final : public ReplayBackend {
   Result<std::vector<std::string>> list_absent_paths(const ReplayScript& script,
                                                      bool includes_mapped_files) override;
   bool is_only_caller(const CallFrame& caller, const CallFrame& callee) override;
+  [[nodiscard]] std::string normalize_code_location(const std::string& location) const override {
+    return copied_modules_.normalize_code_location(location);
+  }
   [[nodiscard]] std::vector<Bytes> list_private_texts() const override;
   bool select_helpers(const HelperSelector& selector) override {
     helper_selector_ = selector;
@@ -52,6 +56,7 @@ class ReplicaBackend final : public ReplayBackend {
 
   ReplicaPool& replicas_;
   const std::shared_ptr<BuildImages> images_ = std::make_shared<BuildImages>(replicas_.get_spec());
+  CopiedModules copied_modules_{images_};
   std::optional<bool> can_load_libraries_;
   HelperSelector helper_selector_;
   ProgramAssumption program_assumption_ = ProgramAssumption::None;

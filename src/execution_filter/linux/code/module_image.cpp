@@ -9,11 +9,14 @@
 #include <span>
 
 #include "execution_filter/linux/code/instruction.h"
+#include "platform/linux/io/open_file.h"
 #include "sandbox/linux/binary/module_map.h"
 
 namespace tocsin {
 namespace {
 
+// The first page has the program headers and the build ID.
+constexpr std::uint64_t kHeaderBytes = 1024;
 constexpr std::size_t kMaxCachedAddressCount = 65536;
 // runtime::Register for each DWARF register number of the System V x86-64 ABI.
 constexpr std::array<runtime::Register, 16> kRegisters = {0, 2, 1,  3,  6,  7,  5,  4,
@@ -55,6 +58,10 @@ runtime::Operand convert_frame_address(std::span<const Dwarf_Op> operations) {
             .is_indirect = true};
   }
   return {};
+}
+
+bool is_same_file(const MemoryMapping& first, const MemoryMapping& second) {
+  return first.inode == second.inode && first.device == second.device;
 }
 
 }  // namespace
@@ -101,8 +108,6 @@ ByteView ModuleImage::get_code(std::uint64_t offset, std::uint64_t length) const
 }
 
 bool ModuleImage::is_loaded_at(int task_id, std::uint64_t module_base) const {
-  // The first page has the program headers and the build ID.
-  constexpr std::uint64_t kHeaderBytes = 1024;
   const ByteView header = get_bytes(0, kHeaderBytes);
   return read_task_memory(task_id, module_base, header.size()) == header;
 }
@@ -341,6 +346,7 @@ std::shared_ptr<BuildImages> BuildImages::replace_module(
   copy->descriptors_[module] = std::move(file);
   copy->images_.erase(module);
   copy->metadata_.erase(module);
+  copy->headers_.erase(module);
   return copy;
 }
 
@@ -367,21 +373,53 @@ ModuleMap BuildImages::read_modules(int task_id) {
   for (const MemoryMapping& code : mappings) {
     if (!code.is_executable || code.inode == 0 || descriptors_.contains(get_module_name(code)))
       continue;
-    for (const auto& [module, descriptor] : descriptors_) {
-      FileMetadata& file = metadata_[module];
-      if (file.inode == 0) file = read_file_metadata(descriptor->get());
-      // On btrfs and overlayfs, a mapping has another device number than its file.
-      if (file.inode != code.inode ||
-          (file.device != code.device && !file.is_same_file(read_file_metadata(code.path)))) {
-        continue;
-      }
-      for (MemoryMapping& mapping : mappings) {
-        if (mapping.inode == code.inode && mapping.device == code.device)
-          mapping.path = Path(mapping.path).replace_filename(module);
-      }
+    std::string module = find_renamed_module(code);
+    if (module.empty()) module = find_copied_module(task_id, code, mappings);
+    if (module.empty()) continue;
+    for (MemoryMapping& mapping : mappings) {
+      if (is_same_file(mapping, code)) mapping.path = Path(mapping.path).replace_filename(module);
     }
   }
   return ModuleMap(std::move(mappings));
+}
+
+std::string BuildImages::find_renamed_module(const MemoryMapping& code) {
+  for (const auto& [module, descriptor] : descriptors_) {
+    FileMetadata& file = metadata_[module];
+    if (file.inode == 0) file = read_file_metadata(descriptor->get());
+    // On btrfs and overlayfs, a mapping has another device number than its file.
+    if (file.inode == code.inode &&
+        (file.device == code.device || file.is_same_file(read_file_metadata(code.path))))
+      return module;
+  }
+  return {};
+}
+
+std::string BuildImages::find_copied_module(int task_id, const MemoryMapping& code,
+                                            const std::vector<MemoryMapping>& mappings) {
+  const auto first = std::ranges::find_if(mappings, std::bind_front(is_same_file, code));
+  const Bytes header = read_task_memory(task_id, first->start, kHeaderBytes);
+  if (!header.starts_with(ELFMAG)) return {};
+  for (const auto& [module, descriptor] : descriptors_) {
+    if (read_header(module) == header && std::ranges::count(mappings, module, get_module_name) == 0)
+      return module;
+  }
+  return {};
+}
+
+ByteView BuildImages::read_header(const std::string& module) {
+  Bytes& header = headers_[module];
+  if (header.empty())
+    header = read_open_file(descriptors_.at(module)->get(), 0, kHeaderBytes).value_or("");
+  return header;
+}
+
+std::vector<std::string> BuildImages::list_copies(const std::string& module) {
+  std::vector<std::string> copies;
+  for (const auto& [other, descriptor] : descriptors_) {
+    if (other != module && read_header(other) == read_header(module)) copies.push_back(other);
+  }
+  return copies;
 }
 
 std::optional<CodeAddress> BuildImages::find_export(std::string_view name) {

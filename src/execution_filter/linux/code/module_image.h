@@ -87,10 +87,16 @@ class BuildImages {
   [[nodiscard]] std::string remove_alias(const std::string& module) const;
   [[nodiscard]] std::string add_alias(std::string path) const;  // Replaces the file name.
 
+  // The start of the module's file, by which copies are recognised.
+  [[nodiscard]] ByteView read_header(const std::string& module);
+  // Returns the other modules that are copies of `module`.
+  [[nodiscard]] std::vector<std::string> list_copies(const std::string& module);
+
   // `module` is a file name, as in CodeAddress. Returns null if the build has no such ELF file.
   [[nodiscard]] const ModuleImage* find_module(const std::string& module);
   [[nodiscard]] std::optional<CodeAddress> find_export(std::string_view name);
-  // /proc shows a file's current name, which an upgrade can change. The result has the build's.
+  // /proc shows a file's current name, which an upgrade can change. The result has the build's,
+  // also for a module that the task maps only as a copy under another name.
   [[nodiscard]] ModuleMap read_modules(int task_id);
   // The arguments, the environment, the listed paths and the configuration files.
   [[nodiscard]] const std::vector<Bytes>& get_configuration_texts() const { return texts_; }
@@ -100,12 +106,17 @@ class BuildImages {
 
  private:
   void add_module(const std::string& path, const std::shared_ptr<const FileDescriptor>& file);
+  // Both return the build's module that the task maps under another name, or an empty string.
+  [[nodiscard]] std::string find_renamed_module(const MemoryMapping& code);
+  [[nodiscard]] std::string find_copied_module(int task_id, const MemoryMapping& code,
+                                               const std::vector<MemoryMapping>& mappings);
 
   ModuleFiles descriptors_;
   std::map<std::string, std::string> aliases_;  // By path.
   std::map<std::string, std::shared_ptr<const ModuleImage>> images_;
   std::map<std::string, std::uint64_t> replacement_inodes_;  // By module.
   std::map<std::string, FileMetadata> metadata_;  // Of descriptors_, once it has been needed.
+  std::map<std::string, Bytes> headers_;          // Likewise.
   std::vector<Bytes> texts_;
   std::vector<Bytes> unlisted_paths_;
   std::vector<Bytes> seed_texts_;
