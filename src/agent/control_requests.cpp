@@ -2,6 +2,8 @@
 
 #include <cctype>
 
+#include "config/file_checks.h"
+
 namespace tocsin {
 namespace {
 
@@ -11,6 +13,20 @@ Result<> handle_reload_request(Agent& agent, const Json& request, const ReplySen
         send_reply(result.map([] { return Json::object(); }));
       },
       request.value("roster_only", false));
+  return {};
+}
+
+// Checks the agent's own configuration with the agent's rights. Another file gets an empty reply.
+Result<> handle_config_check_request(Agent& agent, const Json& request,
+                                     const ReplySender& send_reply) {
+  const Path& path = agent.get_config().requested_path;
+  Json reply = Json::object();
+  if (std::error_code error; equivalent(path, request.at("path").get<std::string>(), error)) {
+    const auto result =
+        load_config(path).and_then([](Config config) { return check_config_files(config); });
+    if (!result) reply["mistake"] = result.error().message;
+  }
+  send_reply(reply);
   return {};
 }
 
@@ -39,6 +55,7 @@ void handle_control_request(Agent& agent, const Json& request, const ReplySender
       {"filter_test", handle_filter_test_request},
       {"fleet_status", handle_fleet_status_request},
       {"gate_open", handle_gate_open_request},
+      {"config_check", handle_config_check_request},
       {"reload", handle_reload_request},
       {"service_describe", handle_service_describe_request},
       {"service_restart", handle_service_restart_request},

@@ -80,15 +80,17 @@ void HostDirectives::save_directives(BackgroundWriter::ResultHandler handler) {
 
 bool HostDirectives::update_time() {
   const std::int64_t previous_ms = std::exchange(unix_time_ms_, get_unix_time_ms());
-  update_time_ = get_current_time();
-  bool has_changed = false;
-  bool is_pending = false;
+  const TimePoint previous_time = std::exchange(update_time_, get_current_time());
+  // A step of the wall clock moves every deadline.
+  bool has_changed = std::chrono::abs(std::chrono::milliseconds(unix_time_ms_ - previous_ms) -
+                                      (update_time_ - previous_time)) > std::chrono::seconds(1);
   for (const auto& [directive, encoding] : set_.get_entries()) {
-    const DirectiveState state = get_directive_state(directive, unix_time_ms_);
-    has_changed |= state != get_directive_state(directive, previous_ms);
-    is_pending |= state != DirectiveState::Expired;
+    has_changed |= get_directive_state(directive, unix_time_ms_) !=
+                       get_directive_state(directive, previous_ms) ||
+                   is_premature(directive, unix_time_ms_) != is_premature(directive, previous_ms);
   }
-  if (is_pending) {
+  // A directive may only seem expired, until the clock is corrected.
+  if (!set_.get_entries().empty()) {
     timer_.expires_after(std::chrono::seconds(1));
     timer_.async_wait([this](std::error_code error) {
       if (!error && update_time()) on_change_();

@@ -41,7 +41,7 @@ class HostDirectives {
   [[nodiscard]] bool has_dropped_directive() const;
 
  private:
-  // Returns whether the state of any directive changed.
+  // Returns whether the state or deadline of any directive changed.
   bool update_time();
 
   Path path_;

@@ -54,7 +54,7 @@ class ProtectedService {
   void screen_session(ObservedSession session, GuardClient::VerdictSender send_verdict);
   void submit_shadow_sample(ObservedSession session);
   void set_gate_override(TimePoint deadline);
-  void restart_service(bool is_forced) { supervisor_->restart_service(is_forced); }
+  bool restart_service(bool is_forced) { return supervisor_->restart_service(is_forced); }
 
   [[nodiscard]] const ServiceConfig& get_config() const { return config_; }
   [[nodiscard]] FilterCatalog& get_catalog() const { return catalog_; }

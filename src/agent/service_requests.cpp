@@ -111,7 +111,10 @@ Result<> handle_service_test_request(Agent& agent, const Json& request,
 Result<> handle_service_restart_request(Agent& agent, const Json& request,
                                         const ReplySender& send_reply) {
   TOCSIN_ASSIGN_OR_RETURN(service, select_started_service(agent, request.value("service", "")));
-  service->restart_service(request.value("force", false));
+  if (!service->restart_service(request.value("force", false))) {
+    return make_error("service={} is not running{}", service->get_config().name,
+                      service->get_config().supervisor.command.empty() ? "; start its unit" : "");
+  }
   send_reply(Json{{"service", service->get_config().name}});
   return {};
 }

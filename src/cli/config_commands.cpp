@@ -13,9 +13,21 @@ struct CheckOptions {
   bool is_json = false;
 };
 
+// The agent may have other rights and mounts than the caller. The check needs no running agent.
+Result<> check_config_as_agent(const std::string& config_path, const Config& config) {
+  const auto reply =
+      query_agent({.config_path = config_path},
+                  {{"command", "config_check"}, {"path", config.requested_path.string()}});
+  if (!reply || !reply->contains("mistake")) return {};
+  return make_error("the running agent cannot use this file: {}", reply->value("mistake", ""));
+}
+
 Result<> check_config(const CheckOptions& options) {
   TOCSIN_ASSIGN_OR_RETURN(config, load_config(options.config_path));
-  if (!options.is_syntax_only) TOCSIN_RETURN_IF_ERROR(check_config_files(config));
+  if (!options.is_syntax_only) {
+    TOCSIN_RETURN_IF_ERROR(check_config_files(config));
+    TOCSIN_RETURN_IF_ERROR(check_config_as_agent(options.config_path, config));
+  }
   nlohmann::json services = nlohmann::json::array();
   std::string text = fmt::format("{} is valid, with service_count={}\n", config.path.string(),
                                  config.services.size());

@@ -16,7 +16,9 @@ Result<> check_path_exists(std::string_view key, const std::string& path) {
 
 Result<> check_service_files(const SupervisorSettings& settings) {
   if (!settings.working_directory.empty()) {
-    TOCSIN_RETURN_IF_ERROR(check_path_exists("working_directory", settings.working_directory));
+    // The last component resolves only in a directory that this user can enter.
+    TOCSIN_RETURN_IF_ERROR(
+        check_path_exists("working_directory", settings.working_directory + "/."));
   }
   if (!settings.user.empty()) TOCSIN_RETURN_IF_ERROR(check_user_exists(settings.user));
   // With `tocsin exec` the service's own user reads the files, and this user may not see them.

@@ -8,10 +8,6 @@ namespace {
 
 constexpr std::int64_t kMaxClockLagMs = std::int64_t{24} * 3600 * 1000;
 
-bool is_premature(const Directive& directive, std::int64_t unix_time_ms) {
-  return unix_time_ms + kMaxClockLagMs < directive.issue_unix_ms;
-}
-
 bool matches_target(const Directive& directive, const DirectiveTarget& target) {
   return directive.kind == target.kind &&
          (directive.site.empty() || directive.site == target.site) &&
@@ -23,6 +19,10 @@ bool matches_target(const Directive& directive, const DirectiveTarget& target) {
 }
 
 }  // namespace
+
+bool is_premature(const Directive& directive, std::int64_t unix_time_ms) {
+  return unix_time_ms + kMaxClockLagMs < directive.issue_unix_ms;
+}
 
 DirectiveState get_directive_state(const Directive& directive, std::int64_t unix_time_ms) {
   if (directive.duration_ms == 0 || unix_time_ms >= directive.get_expiry_unix_ms())

@@ -13,6 +13,7 @@ enum class DirectiveState : std::uint8_t { Premature, Current, Expired };
 // A directive that was issued over a day ahead of the host's clock is premature. Otherwise a peer
 // could replay any old directive to a host whose clock is unset. It supersedes nothing, because the
 // issuer's clock may be the wrong one.
+[[nodiscard]] bool is_premature(const Directive& directive, std::int64_t unix_time_ms);
 [[nodiscard]] DirectiveState get_directive_state(const Directive& directive,
                                                  std::int64_t unix_time_ms);
 

@@ -54,7 +54,8 @@ class ServiceMonitor {
   // Applies to stops that begin later. The service runs on.
   virtual void set_stop_timeout(Duration timeout) = 0;
   // If is_forced, the service is killed at once, for example because an exploit reached it.
-  virtual void restart_service(bool is_forced) = 0;
+  // Returns false if no supervisor is connected.
+  virtual bool restart_service(bool is_forced) = 0;
   void restart_service() { restart_service(/*is_forced=*/false); }
 
   // Replaces the execution filters of the running service and of its later runs. Under

@@ -1,9 +1,11 @@
 """Operator-signed directives on running agents."""
 
+import os
 import shutil
 import signal
+from unittest import mock
 
-from harness.cluster import run_tocsin, wait_until
+from harness.cluster import BINARY_DIRECTORY, run_tocsin, wait_until
 from tests.system import freight
 from tests.system.freight import FREIGHT
 
@@ -167,3 +169,45 @@ def test_invalid_directive_is_refused_with_its_cause(create_cluster, tmp_path):
     result = host.run("fleet", "observe", "--for", "1h", "--key", tmp_path / "key", check=False)
     assert "not signed by operator_key" in result.stderr
     assert host.get_status()["directives"] == []
+
+
+def set_clock_offset(link_path, seconds):
+    link_path.with_suffix(".new").symlink_to(str(seconds))
+    link_path.with_suffix(".new").replace(link_path)
+
+
+def use_offset_clock(link_path):
+    library_path = BINARY_DIRECTORY / "fixtures/wall_clock_offset.so"
+    return mock.patch.dict(
+        os.environ, LD_PRELOAD=str(library_path), WALL_CLOCK_OFFSET_LINK=str(link_path)
+    )
+
+
+def restart_with_clock_offset(cluster, link_path, seconds):
+    host = cluster.hosts[-1]
+    host.stop()
+    set_clock_offset(link_path, seconds)
+    with use_offset_clock(link_path):
+        cluster.start([host])
+    return host
+
+
+def test_directive_applies_once_a_fast_clock_is_corrected(create_cluster, tmp_path):
+    cluster = create_cluster(3, FREIGHT)
+    host = restart_with_clock_offset(cluster, tmp_path / "clock", 2 * 3600)
+    issue_directive(cluster, "observe", "--for", "1h")
+    wait_until(lambda: host.read_events("directive_received"))
+    set_clock_offset(tmp_path / "clock", 0)
+    wait_for_service([host], "mode", "observe")
+
+
+def test_cancellation_applies_once_a_slow_clock_is_corrected(create_cluster, tmp_path):
+    cluster = create_cluster(3, FREIGHT)
+    host = restart_with_clock_offset(cluster, tmp_path / "clock", -2 * 86400)
+    with use_offset_clock(tmp_path / "clock"):
+        issue_directive(cluster, "observe", "--for", "168h")
+    wait_for_service([host], "mode", "observe")
+    issue_directive(cluster, "reset-mode")
+    wait_until(lambda: len(host.read_events("directive_received")) == 2)
+    set_clock_offset(tmp_path / "clock", 0)
+    wait_for_service([host], "mode", "enforce")

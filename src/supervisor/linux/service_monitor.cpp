@@ -93,9 +93,9 @@ class Client final : public ServiceMonitor {
       update_replica_settings(settings_.replica);
   }
 
-  void restart_service(bool is_forced) override {
-    if (channel_.is_open())
-      std::ignore = send_agent_request(channel_.native_handle(), RestartRequest{is_forced});
+  bool restart_service(bool is_forced) override {
+    return channel_.is_open() &&
+           send_agent_request(channel_.native_handle(), RestartRequest{is_forced});
   }
 
   void set_execution_filters(const ExecutionFilterSet& filters) override {

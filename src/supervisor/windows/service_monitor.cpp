@@ -44,10 +44,11 @@ class DebuggingMonitor final : public ServiceMonitor {
 
   void set_stop_timeout(Duration timeout) override { settings_.stop_timeout = timeout; }
 
-  void restart_service(bool is_forced) override {
+  bool restart_service(bool is_forced) override {
     if (const auto run = is_forced ? stopping_run_.lock() : nullptr) run->kill_service();
     end_run(is_forced ? Duration::zero() : settings_.stop_timeout);
     link_->post_event(ServiceEnd{"it was restarted"});
+    return true;
   }
 
   void add_execution_filter(const BugId& bug_id, const ExecutionFilter& filter) override {
