@@ -5,6 +5,6 @@
 - **Cause.** Neither the program nor a random token exists in a replica.
 - **Fix.** A second attempt lets one absent path that the input names look like a program. Only the next exec call
   counts, and only if it runs that path.
-- **Open.** A lookup by `open`, or an encoded file name, still gives no alert.
+  A last attempt also lets `open` read it, with the content of the system's loader.
+- **Open.** An encoded file name, or `fexecve`, still gives no alert.
 - **Test.** `test_program_that_the_service_looks_up_first_is_proved` in `tests/system/test_proofs.py`.
-- **Expected failure.** `test_program_that_the_service_opens_first_is_proved` in `tests/system/test_open_proof_bugs.py`.

@@ -53,6 +53,7 @@ enum class ProgramAssumption : std::uint8_t {
   None,
   Metadata,          // access and stat.
   MetadataAndLinks,  // Also realpath.
+  Content,           // Also open.
 };
 
 }  // namespace tocsin

@@ -106,12 +106,8 @@ class Prover {
   Result<std::optional<ReplayOutcome>> watch_slots(const ReplayScript& script,
                                                    std::span<const SlotWatch> watches,
                                                    bool requires_contiguous_write) {
-    // A peer can make a service crash at will, so guesses are for the alerts that need them.
-    const bool tries_guesses =
-        requires_contiguous_write &&
-        claim_.type.value_or(ViolationType::BufferOverflow) == ViolationType::BufferOverflow;
     for (SlotWatch watch : watches) {
-      if (watch.is_guess && !tries_guesses) break;
+      if (watch.is_guess && !requires_contiguous_write) break;
       for (const bool is_thorough : {false, true}) {
         if (watch.is_guess && !is_thorough) continue;
         if (is_thorough) make_thorough(watch);
@@ -306,8 +302,10 @@ Result<std::optional<Proof>> prove_checked_program(Replayer& replayer, const Rep
     observation = std::move(other);
     return proof;
   };
-  // realpath comes last, because it may be for another path of the input, such as an output file.
-  for (const auto assumption : {ProgramAssumption::Metadata, ProgramAssumption::MetadataAndLinks}) {
+  // realpath and open come last, because they may be for another path of the input, such as an
+  // output file.
+  for (const auto assumption : {ProgramAssumption::Metadata, ProgramAssumption::MetadataAndLinks,
+                                ProgramAssumption::Content}) {
     if (!replayer.get_backend().set_program_assumption(assumption)) break;
     OptionalProof proof = find_proof();
     if (proof && *proof) return proof;

@@ -69,6 +69,8 @@ class ReplayBackend {
   }
   // The arguments, the environment and the private files of replicas, which can hold passwords.
   [[nodiscard]] virtual std::vector<Bytes> list_private_texts() const { return {}; }
+  // Whether a word of list_private_texts is no secret.
+  [[nodiscard]] virtual bool is_public_word(ByteView /*word*/) const { return false; }
   // While it is set, an absent program that the input names passes access and stat in native runs
   // and trials. Returns false if the back end cannot do that.
   virtual bool set_program_assumption(ProgramAssumption /*assumption*/) { return false; }

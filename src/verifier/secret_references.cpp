@@ -66,7 +66,8 @@ bool may_be_other_client(const ReplayScript& script, std::size_t message_index) 
 
 }  // namespace
 
-bool redact_secrets(ReplayScript& script, const std::vector<Bytes>& private_texts) {
+bool redact_secrets(ReplayScript& script, const std::vector<Bytes>& private_texts,
+                    const std::function<bool(ByteView)>& is_public_word) {
   const WordsByLength words_by_length = list_secret_words(private_texts);
   const Session original_messages = script.messages;
   for (std::size_t message_index = 0; message_index < script.messages.size(); ++message_index) {
@@ -74,6 +75,7 @@ bool redact_secrets(ReplayScript& script, const std::vector<Bytes>& private_text
     Bytes& message = script.messages[message_index];
     for (const auto& [length, words] : words_by_length) {
       for (const Bytes& word : words) {
+        if (message.find(word) == Bytes::npos || (is_public_word && is_public_word(word))) continue;
         for (std::size_t offset = 0; (offset = message.find(word, offset)) != Bytes::npos;
              offset += length)
           message.replace(offset, length, make_reference(words, word));

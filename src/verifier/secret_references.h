@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "common/replay_script.h"
@@ -11,7 +12,8 @@ namespace tocsin {
 
 // Replaces such words in the connections that neither commit the violation nor supply a bound
 // value. Returns whether it has changed the script.
-bool redact_secrets(ReplayScript& script, const std::vector<Bytes>& private_texts);
+bool redact_secrets(ReplayScript& script, const std::vector<Bytes>& private_texts,
+                    const std::function<bool(ByteView)>& is_public_word = {});
 // The inverse. A reference stays if private_texts have no such word.
 bool restore_secrets(ReplayScript& script, const std::vector<Bytes>& private_texts);
 

@@ -22,8 +22,7 @@ std::string describe_refutation(const Observation& observation) {
 Result<Verification> verify_script(Replayer& replayer, const ReplayScript& script,
                                    const ProofRequest& request, const KnownBugs& known_bugs,
                                    bool has_restored_secrets = false) {
-  const bool inspects_heap =
-      request.claim.type.value_or(ViolationType::BufferOverflow) == ViolationType::BufferOverflow;
+  const bool inspects_heap = request.claim.accepts_type(ViolationType::BufferOverflow);
   TOCSIN_ASSIGN_OR_RETURN(observation, replayer.observe_script(script, inspects_heap));
   observation.has_restored_secrets = has_restored_secrets;
   TOCSIN_ASSIGN_OR_RETURN(proof, prove_violation(replayer, observation, request, known_bugs));

@@ -228,7 +228,8 @@ class CandidateAnalysis {
   Alert redact_alert(const Alert& alert, const Bug& bug) {
     ReplayScript script = to_script(alert);
     if (script.layout.count_connections() < 2 ||
-        !redact_secrets(script, replayer_.get_backend().list_private_texts()))
+        !redact_secrets(script, replayer_.get_backend().list_private_texts(),
+                        std::bind_front(&ReplayBackend::is_public_word, &replayer_.get_backend())))
       return alert;
     Alert redacted = alert;
     redacted.messages = std::move(script.messages);

@@ -9,7 +9,7 @@ from tests.system.alerts import BUFFER_OVERFLOW
 from tests.system.execution_filters import wait_for_service
 from tests.system.test_check_accuracy import compile_toy, open_connection, run_session
 from tests.system.test_local_access import SECRET, add_canary_service, requires_root
-from tests.system.test_proofs import PROGRAM, SOURCE_DIRECTORY, STUB, TRIGGERS, submit_alert
+from tests.system.test_proofs import SOURCE_DIRECTORY, STUB, TRIGGERS, submit_alert
 from tests.system.test_proofs import data_path, start_hosts, start_toy  # noqa: F401
 
 # flake8: noqa: F811
@@ -27,11 +27,6 @@ def test_alert_that_a_helper_with_live_data_refuses_is_refuted(start_toy):
     flags = '-DCONDITION=is_listed_by_helper("enabled") -DACTION=copy_label(line)'
     (host,) = start_toy("program_runner.c", flags)
     assert "refuted" in submit_alert(host, TRIGGERS["copy_label"], BUFFER_OVERFLOW)
-
-
-def test_program_that_the_service_opens_first_is_proved(start_toy):
-    (host,) = start_toy("program_runner.c", "-DCONDITION=open(line,O_RDONLY)>=0")
-    assert "verified" in submit_alert(host, PROGRAM)
 
 
 def test_alert_that_only_a_stub_accepts_is_refuted(start_toy):

@@ -435,6 +435,30 @@ def test_alert_refers_to_the_password_of_another_client(start_toy, data_path):
     assert b"LOGIN admin " in alert_path.read_bytes() and password not in alert_path.read_bytes()
 
 
+def test_public_word_in_the_environment_stays_in_the_alert(start_toy):
+    origin, receiver = start_toy("depot_selector.c", host_count=2)
+    origin.append_config('environment = ["SITE=rotterdam"]\n')
+    origin.stop(signal.SIGTERM)
+    origin.start()
+    for host in (receiver, origin):
+        host.wait_until_serving()
+    run_session(origin.port, b"USE rotterdam")
+    run_session(origin.port, b"A" * 120)
+    wait_for_coverage(receiver)
+
+
+def test_hijack_alert_proves_the_heap_overflow_of_another_build(start_hosts, tmp_path):
+    commands = []
+    for name_bytes in (8, 32):
+        directory = tmp_path / f"build-{name_bytes}"
+        directory.mkdir()
+        flags = f"-O1 -DNAME_BYTES={name_bytes}"
+        commands.append([compile_toy(str(SOURCE_DIRECTORY / "heap_printer.c"), directory, flags)])
+    origin, receiver = start_hosts(*commands)
+    send_trigger(origin, b"A" * 2024 + b"BCDEFG\0\0")
+    wait_for_coverage(receiver)
+
+
 def test_handled_fault_hides_no_overflow(start_toy):
     (host,) = start_toy("write_barrier.c")
     send_trigger(host, b"A" * 150)
@@ -448,6 +472,7 @@ def test_handled_fault_hides_no_overflow(start_toy):
         "!access(line,X_OK)",
         "is_regular_program(line)",
         "realpath(line,NULL)",
+        "open(line,O_RDONLY)>=0",
         "!has_output_file(line)&&!access(line,X_OK)",
     ],
 )
@@ -457,6 +482,11 @@ def test_program_that_the_service_looks_up_first_is_proved(start_toy, condition)
     wait_for_coverage(receiver)
     # The toy's environment names this file, so the check accepts every path that it spells out.
     assert send_trigger(receiver, PROGRAM.replace(b"nproc", b"whoami")) != [b"EXIT 0"]
+
+
+def test_program_that_the_service_opens_first_is_proved(start_toy):
+    (host,) = start_toy("program_runner.c", "-DCONDITION=open(line,O_RDONLY)>=0")
+    assert "verified" in submit_alert(host, PROGRAM)
 
 
 IS_RETRIED = pytest.mark.xfail(raises=TimeoutError, reason="see Known issues in README.md")

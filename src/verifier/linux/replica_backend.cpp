@@ -5,6 +5,7 @@
 #include "execution_filter/linux/derivation.h"
 #include "execution_filter/linux/filter_plans.h"
 #include "platform/heap.h"
+#include "platform/linux/io/open_file.h"
 #include "sandbox/linux/confinement/failure_log.h"
 #include "sandbox/linux/spec/absent_paths.h"
 #include "sandbox/linux/spec/host_paths.h"
@@ -145,6 +146,37 @@ std::vector<Bytes> ReplicaBackend::list_private_texts() const {
       texts.push_back(file.content);
   }
   return texts;
+}
+
+// The environment differs between hosts with one build, so receivers may be unable to restore its
+// words. A weak password can also occur in a public file, so the variable's name counts too.
+bool ReplicaBackend::is_public_word(ByteView word) const {
+  constexpr auto kCredentialNames =
+      std::to_array<ByteView>({"auth", "cred", "key", "login", "pass", "pw", "secret", "token"});
+  const ReplicaSpec& spec = replicas_.get_spec();
+  const auto has_word = [&](ByteView text) { return text.find(word) != ByteView::npos; };
+  const auto may_be_credential = [&](ByteView variable) {
+    const std::size_t value_offset = variable.find('=') + 1;
+    return has_word(variable) &&
+           (variable.substr(value_offset) != word ||
+            std::ranges::any_of(
+                kCredentialNames,
+                std::bind_front(contains_ignoring_case, variable.substr(0, value_offset)))) &&
+           !variable.substr(value_offset).starts_with('/');
+  };
+  const auto is_in_private_file = [&](const auto& entry) {
+    return entry.second.is_private && has_word(entry.second.content);
+  };
+  const auto is_in_public_file = [&](const auto& entry) {
+    const ReplicaFile& file = entry.second;
+    return !file.is_private &&
+           has_word(file.descriptor ? read_open_file(file.descriptor->get()).value_or("")
+                                    : file.content);
+  };
+  return std::ranges::none_of(spec.arguments, has_word) &&
+         std::ranges::none_of(spec.environment, may_be_credential) &&
+         std::ranges::none_of(spec.files, is_in_private_file) &&
+         std::ranges::any_of(spec.files, is_in_public_file);
 }
 
 Result<> ReplicaBackend::warm_up() {

@@ -28,6 +28,7 @@ class ReplicaBackend final : public ReplayBackend {
     return copied_modules_.normalize_code_location(location);
   }
   [[nodiscard]] std::vector<Bytes> list_private_texts() const override;
+  [[nodiscard]] bool is_public_word(ByteView word) const override;
   bool select_helpers(const HelperSelector& selector) override {
     helper_selector_ = selector;
     return true;

@@ -1,5 +1,6 @@
 #include "sandbox/linux/replay/assumed_program.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -9,6 +10,7 @@
 #include <climits>
 #include <utility>
 
+#include "platform/files.h"
 #include "platform/linux/process/ptrace_step.h"
 
 namespace tocsin {
@@ -32,6 +34,9 @@ constexpr std::array<LookupSyscall, 9> kLookupSyscalls = {{{SYS_access, 0, 1},
                                                            {SYS_readlinkat, 1, 2}}};
 constexpr std::uint16_t kProgramMode = S_IFREG | 0755;
 constexpr int kProgramBytes = 1 << 16;
+// A program of the distribution that the replicas of every dynamically linked service have.
+constexpr ByteView kSubstitutePath = "/lib64/ld-linux-x86-64.so.2";
+constexpr std::uint64_t kRedZoneBytes = 128;
 
 template <typename Value>
 bool write_task_value(int task_id, std::uint64_t address, const Value& value) {
@@ -56,20 +61,44 @@ bool describe_program(int task_id, std::uint64_t number, std::uint64_t detail) {
 
 }  // namespace
 
+bool AssumedProgram::is_named_by_input(const std::string& path) const {
+  const std::string name = path.substr(path.rfind('/') + 1);
+  return path.starts_with('/') && !name.empty() && input_.find(name) != Bytes::npos;
+}
+
+void AssumedProgram::redirect_open(int task_id, Registers registers, std::size_t exec_call_count) {
+  if (const auto entry = path_addresses_by_task_.extract(task_id)) {
+    registers.rsi = entry.mapped();
+    return write_registers(task_id, registers);
+  }
+  const std::string path = read_task_string(task_id, registers.rsi, PATH_MAX);
+  const std::uint64_t address = registers.rsp - kRedZoneBytes - kSubstitutePath.size() - 1;
+  if (is_at_syscall_exit(task_id) ||
+      (registers.rdx & (O_ACCMODE | O_CREAT | O_DIRECTORY)) != O_RDONLY ||
+      !is_named_by_input(path) || path_.value_or(path) != path ||
+      read_file_metadata(Path(fmt::format("/proc/{}/root{}", task_id, path))).mode != 0 ||
+      !write_task_memory(task_id, address, Bytes(kSubstitutePath) + '\0'))
+    return;
+  if (!std::exchange(path_, path)) preceding_call_count_ = exec_call_count;
+  is_described_ = true;
+  path_addresses_by_task_[task_id] = std::exchange(registers.rsi, address);
+  write_registers(task_id, registers);
+}
+
 void AssumedProgram::observe_syscall_stop(int task_id, std::size_t exec_call_count) {
   auto registers = read_registers(task_id);
+  if (registers && registers->orig_rax == SYS_openat && assumption_ == ProgramAssumption::Content)
+    return redirect_open(task_id, *registers, exec_call_count);
   if (!registers || static_cast<std::int64_t>(registers->rax) != -ENOENT) return;
   const auto* const lookup =
       std::ranges::find(kLookupSyscalls, registers->orig_rax, &LookupSyscall::number);
   if (lookup == kLookupSyscalls.end()) return;
   const auto arguments = get_syscall_arguments(*registers);
   const std::string path = read_task_string(task_id, arguments.at(lookup->path_index), PATH_MAX);
-  const std::string name = path.substr(path.rfind('/') + 1);
-  const bool is_named = path.starts_with('/') && !name.empty() && input_.find(name) != Bytes::npos;
-  if (!is_named) return;
+  if (!is_named_by_input(path)) return;
   // realpath asks for each component, from the root down, whether it is a symbolic link.
   const bool reads_link = lookup->number == SYS_readlink || lookup->number == SYS_readlinkat;
-  if (reads_link && assumption_ != ProgramAssumption::MetadataAndLinks) return;
+  if (reads_link && assumption_ < ProgramAssumption::MetadataAndLinks) return;
   const bool is_parent = reads_link && path_ && path_->starts_with(path + '/');
   const bool is_child = !is_described_ && path_ && path.starts_with(*path_ + '/');
   if (!is_parent) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -10,9 +11,9 @@
 
 namespace tocsin {
 
-// A replica lacks the host's programs, so a service that calls access, stat or realpath before it
-// runs a client's program never reaches execve. This lets one absent path of a replay look like a
-// program: the first absolute one whose file name is in the input.
+// A replica lacks the host's programs, so a service that calls access, stat, realpath or open
+// before it runs a client's program never reaches execve. This lets one absent path of a replay
+// look like a program: the first absolute one whose file name is in the input.
 class AssumedProgram {
  public:
   AssumedProgram(const Session& messages, ProgramAssumption assumption) : assumption_(assumption) {
@@ -26,11 +27,15 @@ class AssumedProgram {
   void remove_dependent_calls(std::vector<ObservedExec>& calls) const;
 
  private:
+  [[nodiscard]] bool is_named_by_input(const std::string& path) const;
+  void redirect_open(int task_id, Registers registers, std::size_t exec_call_count);
+
   ProgramAssumption assumption_;
   Bytes input_;
   std::optional<std::string> path_;
   bool is_described_ = false;  // access or stat has shown path_ as a file, so it is no directory.
   std::size_t preceding_call_count_ = 0;
+  std::map<int, std::uint64_t> path_addresses_by_task_;  // Of redirected calls in progress.
 };
 
 }  // namespace tocsin
