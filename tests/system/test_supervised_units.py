@@ -299,7 +299,6 @@ def test_syscall_allow_list_of_version_0_4_0_suffices(host):
     wait_until(lambda: read_log(host) == CLEAN_RESTART)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="no process can outlive its supervisor")
 def test_job_of_another_user_does_not_delay_a_stop(host):
     job = "setsid setpriv --reuid=nobody env --ignore-signal=TERM sleep 600"
     host.write_file("/opt/start.sh", f"{job} &\nexec {SERVER_COMMAND}\n")

@@ -136,7 +136,6 @@ kill -USR1 $writer_pid
 while kill -0 $writer_pid; do sleep 0.1; done
 rm pids
 """
-SIGNALS_SUPERVISOR = pytest.mark.xfail(raises=AssertionError, reason="its SIGTERM stops everything")
 REQUEST_SCRIPT = "exec 3<>/dev/tcp/127.0.0.1/7000; printf $1 >&3; cat <&3"
 
 
@@ -201,7 +200,7 @@ def test_watchdog_does_not_end_a_save_that_follows_the_main_process(host, signal
         "/bin/sh /opt/stop.sh TERM",
         "/bin/sh /opt/stop.sh SEGV",
         "+/bin/sh /opt/stop.sh TERM",
-        pytest.param("/bin/sh /opt/stop.sh TERM $MAINPID", marks=SIGNALS_SUPERVISOR),
+        "/bin/sh /opt/stop.sh TERM $MAINPID",
     ],
     ids=["plain", "crash", "root", "main-pid"],
 )
@@ -219,7 +218,6 @@ def test_worker_gets_the_kill_signal_of_its_unit(host, signal_name):
     assert read_state_file(host) == "parcel"
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="it cannot be told from an idle background job")
 def test_writer_that_ignores_sigterm_saves_after_a_long_sleep(host):
     source = DRAINING_SOURCE.replace("lambda: None", "lambda: any(records) and time.sleep(20)")
     kill_and_wait_for_restart(host, adopt_store(host, source), "SEGV")

@@ -74,9 +74,12 @@ Result<> start_units(std::vector<std::string> arguments) {
 // As in a session of the unit's SSH server. The caller would then not outlive the unit's stop.
 bool is_supervised_by_unit(const std::string& unit_name) {
   const int tracer_id = read_status_number(getpid(), "TracerPid");
-  const std::string main_id =
-      run_systemctl({"show", "--property=MainPID", "--value", "--", unit_name}).value_or("");
-  return tracer_id != 0 && tracer_id == std::atoi(main_id.c_str());
+  const int main_id =
+      std::atoi(run_systemctl({"show", "--property=MainPID", "--value", "--", unit_name})
+                    .value_or("")
+                    .c_str());
+  return tracer_id != 0 &&
+         (main_id == tracer_id || main_id == read_status_number(tracer_id, "PPid"));
 }
 
 Result<> remove_settings(const std::string& unit_name, const AdoptionContext& context,

@@ -177,11 +177,13 @@ std::string format_unit_settings(const RunningUnit& unit) {
   // systemd removes that file when the unit stops.
   if (const std::string path = unit.get_property("PIDFile"); !path.empty())
     text += fmt::format("ExecStopPost=-+/bin/rm -f {}\n", quote_unit_argument(path));
-  if (unit.get_property("KillMode") == "mixed" && unit.get_property("SendSIGKILL") == "yes" &&
-      unit.get_property("FinalKillSignal") == "9") {
-    text += "Environment=TOCSIN_KILL_MODE=mixed\n";
+  const std::string kill_mode = unit.get_property("KillMode");
+  if (kill_mode == "control-group" || kill_mode == "process" ||
+      (kill_mode == "mixed" && unit.get_property("SendSIGKILL") == "yes" &&
+       unit.get_property("FinalKillSignal") == "9")) {
+    text += fmt::format("Environment=TOCSIN_KILL_MODE={}\n", kill_mode);
   }
-  if (unit.get_property("KillMode") == "control-group" && unit.get_property("KillSignal") != "15")
+  if (kill_mode == "control-group" && unit.get_property("KillSignal") != "15")
     text += fmt::format("Environment=TOCSIN_KILL_SIGNAL={}\n", unit.get_property("KillSignal"));
   const std::string type = unit.get_property("Type");
   if (type == "forking") text += "Type=notify\n";

@@ -149,6 +149,11 @@ std::string find_supervised_unit(int process_id) {
     const int main_id = std::atoi(
         run_systemctl({"show", "--property=MainPID", "--value", "--", name}).value_or("").c_str());
     if (main_id == tracer_id || main_id == process_id) return name;
+    // The supervisor's parent may be its MainProcessProxy, or a start script.
+    if (main_id == read_status_number(tracer_id, "PPid") &&
+        read_status_field(main_id, "Name") == "tocsin-supervis") {
+      return name;
+    }
   }
   return "";
 }

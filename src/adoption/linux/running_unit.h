@@ -40,7 +40,7 @@ struct RunningUnit {
 [[nodiscard]] Result<std::string> resolve_unit_name(const std::string& name);
 // Lists the active units that stop when this one does, directly or through others.
 [[nodiscard]] Result<std::vector<std::string>> list_dependent_units(const std::string& unit_name);
-// Returns the unit whose main process is the process, or its tracer, or "".
+// Returns the unit whose main process is the process, its tracer or the tracer's proxy, or "".
 [[nodiscard]] std::string find_supervised_unit(int process_id);
 // Like `systemctl restart`, but earlier starts do not count against the unit's start rate limit.
 [[nodiscard]] Result<> restart_unit(const std::string& unit_name);

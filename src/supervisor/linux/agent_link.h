@@ -24,6 +24,8 @@ class AgentLink {
 
   void report_event(ServiceEvent event);
   void report_stop(std::string reason);
+  // Makes the next loss of the connection final.
+  void disable_reconnection() { socket_path_.clear(); }
   // Reconnects, sends queued events and, if is_readable, returns the agent's request.
   [[nodiscard]] std::optional<AgentRequest> exchange_messages(bool is_readable);
 

@@ -14,4 +14,7 @@ namespace tocsin {
 [[nodiscard]] Result<> authenticate_supervisor(int socket,
                                                std::optional<std::uint32_t> service_user_id);
 
+// Returns the process ID of the peer's MainProcessProxy, or 0 if it has none.
+[[nodiscard]] int find_proxy_id(int socket);
+
 }  // namespace tocsin

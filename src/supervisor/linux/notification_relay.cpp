@@ -86,7 +86,8 @@ std::optional<Notification> receive_notification(int socket) {
 
 }  // namespace
 
-NotificationRelay::NotificationRelay(bool has_service_manager) {
+NotificationRelay::NotificationRelay(bool has_service_manager, MainProcessProxy& proxy)
+    : proxy_(proxy) {
   const char* const manager_path = std::getenv("NOTIFY_SOCKET");
   if (!has_service_manager || manager_path == nullptr) return;
   manager_path_ = manager_path;
@@ -125,12 +126,12 @@ void NotificationRelay::relay_messages(bool is_restarting,
     if (sender.uid != geteuid() && !is_unreaped_task(sender.pid)) continue;
     has_received_main_id_ |= notification->text.find("MAINPID=") != std::string::npos;
     if (accepts_only_main_ && !is_main_process(sender.pid) &&
-        announced_main_line_ != fmt::format("MAINPID={}", sender.pid)) {
+        (sender.pid == 0 || sender.pid != announced_main_id_)) {
       continue;
     }
     std::vector<std::string> lines = split_words(notification->text, "\n");
     for (const std::string& line : lines) {
-      if (line.starts_with("MAINPID=")) announced_main_line_ = line;
+      if (line.starts_with("MAINPID=")) announced_main_id_ = std::atoi(&line[line.find('=') + 1]);
     }
     std::erase_if(lines, [&](const std::string& line) {
       return line.starts_with("MAINPID") || (is_restarting && line == "STOPPING=1");
@@ -160,7 +161,7 @@ void NotificationRelay::extend_start_timeout() {
   if (!extension_socket_.is_valid()) extension_socket_ = open_datagram_socket();
   if (!apply_address(connect, extension_socket_.get(), manager_path_)) return;
   const std::string text = fmt::format("EXTEND_TIMEOUT_USEC={}", extension.count());
-  std::ignore = send_with_descriptors(extension_socket_.get(), text, {});
+  proxy_.send_datagram(extension_socket_.get(), text, {});
 }
 
 Duration NotificationRelay::get_extension_timeout() const {
@@ -188,7 +189,7 @@ void NotificationRelay::send_message(const std::string& text,
   std::ranges::transform(descriptors, std::back_inserter(numbers), &FileDescriptor::get);
   pollfd writable{socket.get(), POLLOUT, 0};
   poll_descriptors({&writable, 1}, kSendTimeout);
-  std::ignore = send_with_descriptors(socket.get(), text, numbers);
+  proxy_.send_datagram(socket.get(), text, std::move(numbers));
 }
 
 }  // namespace tocsin

@@ -7,6 +7,7 @@
 
 #include "common/time.h"
 #include "platform/file_descriptor.h"
+#include "supervisor/linux/main_process_proxy.h"
 
 namespace tocsin {
 
@@ -15,7 +16,8 @@ namespace tocsin {
 // Without a notification socket it does nothing.
 class NotificationRelay {
  public:
-  explicit NotificationRelay(bool has_service_manager);
+  // `proxy` must outlive this object.
+  NotificationRelay(bool has_service_manager, MainProcessProxy& proxy);
 
   // Gives the service the relay's socket in place of the manager's. With
   // TOCSIN_HIDE_NOTIFY_SOCKET=1 it gets neither: the unit has Type=notify only for the supervisor.
@@ -36,16 +38,18 @@ class NotificationRelay {
 
   // True once the manager has been told STOPPING=1, after which it expects the unit to end.
   [[nodiscard]] bool has_announced_stop() const { return has_announced_stop_; }
+  [[nodiscard]] int get_announced_main_id() const { return announced_main_id_; }
   [[nodiscard]] int get_descriptor() const { return socket_.get(); }
 
  private:
   void send_message(const std::string& text, const std::vector<FileDescriptor>& descriptors) const;
 
+  MainProcessProxy& proxy_;
   std::string manager_path_;
   std::string path_;  // Empty if the service uses manager_path_.
   FileDescriptor socket_;
   bool accepts_only_main_ = false;
-  std::string announced_main_line_;  // The latest accepted "MAINPID=...".
+  int announced_main_id_ = 0;  // From the latest accepted "MAINPID=...".
   bool has_received_main_id_ = false;
   bool has_announced_stop_ = false;
   FileDescriptor extension_socket_;

@@ -46,7 +46,8 @@ enum class Detachment : std::uint8_t { None, ProcessGroup, Session };
 // kill(0, ...) must not reach the supervisor, which it would even across PID namespaces. A service
 // manager starts each service as a session leader.
 Detachment choose_detachment() {
-  if (getsid(0) == getpid() && is_syscall_allowed(SYS_setsid)) return Detachment::Session;
+  if (getsid(0) == get_initial_process_id() && is_syscall_allowed(SYS_setsid))
+    return Detachment::Session;
   return is_syscall_allowed(SYS_setpgid) ? Detachment::ProcessGroup : Detachment::None;
 }
 
@@ -116,7 +117,7 @@ Result<SeccompProgram> compile_live_policy(bool translates_port, bool translates
 
 Result<LaunchedService> launch_service(const ServiceLaunch& launch, const SeccompProgram& policy) {
   TOCSIN_ASSIGN_OR_RETURN(sockets, create_socket_pair());
-  const int supervisor_id = getpid();
+  const int supervisor_id = get_initial_process_id();
   static const Detachment detachment = choose_detachment();
   set_dumpable(true);  // The child inherits this, and could not be seized without it.
   const Result<int> child_id =

@@ -11,12 +11,26 @@
 #include "platform/linux/process/procfs.h"
 
 namespace tocsin {
+namespace {
+
+const int kInitialProcessId = getpid();
+const int kInitialParentId = getppid();
+
+}  // namespace
 
 bool is_started_by_service_manager() { return std::getenv("INVOCATION_ID") != nullptr; }
 
+int get_initial_process_id() { return kInitialProcessId; }
+
+// Before version 248, systemd does not set SYSTEMD_EXEC_PID.
+bool is_unit_main_process() {
+  return is_started_by_service_manager() && !is_below_start_script() &&
+         (std::getenv("SYSTEMD_EXEC_PID") != nullptr || kInitialParentId == 1);
+}
+
 bool is_below_start_script() {
   const char* const started_id = std::getenv("SYSTEMD_EXEC_PID");
-  return started_id != nullptr && std::to_string(getpid()) != started_id;
+  return started_id != nullptr && std::to_string(kInitialProcessId) != started_id;
 }
 
 int find_service_manager_id() {
@@ -29,9 +43,9 @@ int find_service_manager_id() {
   return getppid();
 }
 
-bool has_mixed_kill_mode() {
+std::string_view get_unit_kill_mode() {
   const char* const mode = std::getenv("TOCSIN_KILL_MODE");
-  return mode != nullptr && std::string_view(mode) == "mixed";
+  return mode != nullptr ? mode : "";
 }
 
 int get_unit_kill_signal() {

@@ -193,6 +193,12 @@ class Client final : public ServiceMonitor {
     if (!socket.is_valid()) return call_after_delay(&Client::accept_supervisor);
     call_when_readable(listener_, &Client::accept_supervisor);
     Result<> accepted = authenticate_supervisor(socket.get(), service_user_id_);
+    if (accepted && channel_.is_open() && proxy_id_ != 0 &&
+        find_proxy_id(channel_.native_handle()) != proxy_id_) {
+      const std::weak_ptr lifetime = lifetime_;
+      handle_loss(Error{"its unit has started again"});
+      if (lifetime.expired()) return;
+    }
     if (accepted && channel_.is_open()) accepted = make_error("another supervisor is connected");
     if (accepted) return open_channel(std::move(socket));
     std::ignore = send_agent_request(socket.get(), SupervisorRefusal{accepted.error().message});
@@ -206,6 +212,7 @@ class Client final : public ServiceMonitor {
     if (settings_.has_stopping_predecessor) wait_for_predecessors();
     // If the supervisor has already gone, receive_event reports it.
     std::ignore = send_agent_request(socket.get(), settings_);
+    proxy_id_ = find_proxy_id(socket.get());
     channel_.assign(socket.release());
     channel_.non_blocking(true);
     call_when_readable(channel_, &Client::receive_event);
@@ -321,6 +328,7 @@ class Client final : public ServiceMonitor {
   std::optional<ChildProcess> process_;
   std::unique_ptr<InstanceLock> instance_lock_;  // Of process_.
   std::optional<std::uint32_t> service_user_id_;
+  int proxy_id_ = 0;         // A supervisor that has outlived its proxy yields to the next one.
   std::string stop_reason_;  // `tocsin exec` exits just after it has reported one.
   TimePoint next_warning_time_;
 };

@@ -32,6 +32,10 @@ std::string read_command_name(int process_id) {
 
 bool is_process(int task_id) { return read_status_number(task_id, "Tgid") == task_id; }
 
+bool ignores_signal(int task_id, int signal_number) {
+  return (read_signal_set(task_id, "SigIgn") >> (signal_number - 1) & 1) != 0;
+}
+
 }  // namespace
 
 void ServiceProcesses::observe_exec(int process_id) {
@@ -106,9 +110,8 @@ void ServiceProcesses::handle_crash() {
   is_ending_by_crash_ = true;
   termination_time_ = get_current_time();
   outage_time_ = termination_time_;
-  std::ranges::copy_if(task_ids_, std::inserter(ignoring_ids_, ignoring_ids_.end()), [](int id) {
-    return (read_signal_set(id, "SigIgn") >> (get_unit_kill_signal() - 1) & 1) != 0;
-  });
+  std::ranges::copy_if(task_ids_, std::inserter(ignoring_ids_, ignoring_ids_.end()),
+                       [](int id) { return ignores_signal(id, get_unit_kill_signal()); });
 }
 
 // A process's new children inherit the disposition. One that was signalled may have changed it.
@@ -121,11 +124,14 @@ bool ServiceProcesses::ignores_termination(int task_id) const {
 }
 
 void ServiceProcesses::check_survivors() {
-  if (!is_terminating_) return;
+  if (!is_terminating_ || is_released_) return;
   stall_detector_.sample_tasks(task_ids_, port_,
                                std::bind_front(&ServiceProcesses::ignores_termination, this));
-  if (!stall_detector_.is_idle()) return;
   // One silent client must not delay the restart. Its worker can still save afterwards.
+  if (stall_detector_.is_idle()) reset_private_sockets();
+}
+
+void ServiceProcesses::reset_private_sockets() {
   for (const int task_id : task_ids_) {
     if (!is_process(task_id)) continue;
     for (const int descriptor : list_task_descriptors(task_id)) {
@@ -143,6 +149,13 @@ void ServiceProcesses::record_server_identity() {
 
 void ServiceProcesses::handle_main_end(const ProcessEnd& end, bool was_server) {
   const bool is_clean = get_exit_status(end.event) == 0;
+  if (!is_clean && !end.has_crashed && task_ids_.contains(announced_id_)) {
+    main_id_ = announced_id_;
+    if (server_id_ == 0 && watch_.is_listening()) server_id_ = main_id_;
+    main_executable_ = read_task_link(main_id_, "exe");
+    main_end_.reset();
+    return;
+  }
   // A launcher can give up waiting for a daemon that is healthy but slow to start.
   const bool has_left_daemon = end.event.kind == TaskEventKind::Exited && !was_server &&
                                server_id_ != 0 && getsid(server_id_) != launch_session_id_;
@@ -258,7 +271,22 @@ void ServiceProcesses::forward_signal(const ReceivedSignal& signal) const {
 void ServiceProcesses::begin_termination(bool is_signalled) {
   is_signalled_ |= is_signalled;
   is_terminating_ = true;
+  is_termination_deferred_ = false;
   if (main_id_ == 0) terminate_root_processes();
+}
+
+void ServiceProcesses::begin_deferred_termination() {
+  if (!std::exchange(is_terminating_, true)) is_termination_deferred_ = true;
+}
+
+void ServiceProcesses::release_processes() {
+  is_released_ = true;
+  overdue_ids_.clear();
+  begin_termination(/*is_signalled=*/true);
+}
+
+bool ServiceProcesses::is_termination_ignored() const {
+  return std::ranges::all_of(task_ids_, [](int id) { return ignores_signal(id, SIGTERM); });
 }
 
 void ServiceProcesses::request_termination() {
@@ -295,7 +323,7 @@ bool ServiceProcesses::terminate_unsignalled_server() {
 }
 
 void ServiceProcesses::terminate_root_processes() {
-  if (is_signalled_) return;
+  if (is_signalled_ || is_termination_deferred_) return;
   for (const int process_id : list_root_processes()) terminate_process(process_id);
 }
 

@@ -29,6 +29,10 @@ class ServiceProcesses {
       : task_ids_(task_ids), port_(port), protocol_(protocol) {}
 
   void set_main_process(int process_id) { main_id_ = process_id; }
+  // That process, from MAINPID=, replaces a main process that fails without a crash.
+  void set_announced_process(int process_id) { announced_id_ = process_id; }
+  // After a crash, a sleeping process is waited for even if it ignores SIGTERM, as by systemd.
+  void enable_timer_waits() { stall_detector_.enable_timer_waits(); }
   void observe_exec(int process_id);
   // Call after a bind, and before a listen.
   void observe_socket(int process_id, int socket, bool is_listen_call);
@@ -43,6 +47,11 @@ class ServiceProcesses {
   // parent in the service gets SIGTERM, because a wrapper script does not pass it on. If
   // is_signalled, all processes have had a stop signal, and get none.
   void begin_termination(bool is_signalled);
+  // Like begin_termination, but no process gets SIGTERM before a call of that.
+  void begin_deferred_termination();
+  // No process is signalled or given up any more; the run lasts until all have ended.
+  void release_processes();
+  void reset_private_sockets();
   // Like begin_termination, and sends the first SIGTERM now.
   void request_termination();
   // Makes needs_termination false until `delay` has passed.
@@ -71,7 +80,12 @@ class ServiceProcesses {
   [[nodiscard]] bool has_listened() const { return has_listened_; }
   // True from a crash that ends the run until the remaining processes have ended.
   [[nodiscard]] bool is_ending_by_crash() const { return is_ending_by_crash_; }
-  [[nodiscard]] bool have_survivors_stalled() const { return stall_detector_.is_stalled(); }
+  [[nodiscard]] bool have_survivors_stalled() const {
+    return !is_released_ && stall_detector_.is_stalled();
+  }
+  [[nodiscard]] bool is_termination_deferred() const { return is_termination_deferred_; }
+  // True if every process ignores SIGTERM.
+  [[nodiscard]] bool is_termination_ignored() const;
   [[nodiscard]] bool has_daemonised() const { return has_daemonised_; }
   [[nodiscard]] const std::optional<ProcessEnd>& get_main_end() const { return main_end_; }
   // True if the main process has ended without a successor, and the others must be stopped.
@@ -110,6 +124,7 @@ class ServiceProcesses {
 
   int main_id_ = 0;    // 0 if there is none.
   int server_id_ = 0;  // Likewise.
+  int announced_id_ = 0;
   std::string main_executable_;
   std::string server_executable_;  // Empty until the service listens.
   std::string server_name_;        // From /proc/PID/comm, which does not resolve symlinks.
@@ -124,6 +139,8 @@ class ServiceProcesses {
   std::optional<ProcessEnd> main_end_;  // Only without a successor.
   TimePoint termination_time_;          // With main_end_.
   bool is_terminating_ = false;
+  bool is_termination_deferred_ = false;
+  bool is_released_ = false;
   bool is_signalled_ = false;
   bool has_checked_unsignalled_server_ = false;
   bool is_ending_by_crash_ = false;

@@ -88,6 +88,7 @@ class ServiceRun {
   // The end of a run whose remaining processes are about to be killed.
   [[nodiscard]] ServiceEnd get_main_end() const;
   [[nodiscard]] const ServiceProcesses& get_processes() const { return processes_; }
+  [[nodiscard]] ServiceProcesses& get_processes() { return processes_; }
   [[nodiscard]] const BuildRecorder& get_recorder() const { return recorder_; }
 
  private:

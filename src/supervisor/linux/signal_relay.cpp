@@ -4,6 +4,7 @@
 #include <sys/signalfd.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include "platform/clock.h"
@@ -69,7 +70,7 @@ bool is_own_signal(const signalfd_siginfo& info) {
 
 }  // namespace
 
-SignalRelay::SignalRelay(bool has_service_manager) {
+SignalRelay::SignalRelay(bool has_service_manager, MainProcessProxy& proxy) : proxy_(proxy) {
   sigset_t signals;
   sigfillset(&signals);
   // A blocked signal stays pending even if it is ignored. Only SIGCHLD would not be sent at all.
@@ -91,11 +92,13 @@ void SignalRelay::start_witness() {
   if (!sockets || !set_socket_timeout(sockets->first.get(), kWitnessTimeout)) return;
   manager_id_ = find_service_manager_id();
   set_dumpable(false);  // The service must not be able to use the witness, which is not traced.
-  if (fork() == 0) {
+  const int child_id = fork();
+  if (child_id < 0) return;
+  if (child_id == 0) {
     if (fork() == 0) run_witness(sockets->second.get(), manager_id_);
     std::_Exit(0);
   }
-  wait_for_all_children();
+  waitpid(child_id, nullptr, 0);
   witness_socket_ = std::move(sockets->first);
 }
 
@@ -109,11 +112,21 @@ bool SignalRelay::take_witnessed_signal(int signal_number) {
   return reply == "+";
 }
 
+std::optional<signalfd_siginfo> SignalRelay::read_signal() {
+  for (signalfd_siginfo info{};
+       !proxy_.has_signal() && read(descriptor_.get(), &info, sizeof(info)) > 0;) {
+    if (!proxy_.is_started()) return info;
+    // A broadcast reaches the proxy first, and must be known before its effects on the service.
+    if (!is_own_signal(info)) proxy_.flush_signals();
+  }
+  return proxy_.take_signal();
+}
+
 void SignalRelay::receive_signals() {
-  signalfd_siginfo info{};
-  for (std::size_t count = waiting_signals_.size();
-       count < kMaxWaitingSignalCount && read(descriptor_.get(), &info, sizeof(info)) > 0;
-       ++count) {
+  for (std::size_t count = waiting_signals_.size(); count < kMaxWaitingSignalCount; ++count) {
+    const std::optional<signalfd_siginfo> next_info = read_signal();
+    if (!next_info) return;
+    const signalfd_siginfo& info = *next_info;
     if (is_own_signal(info)) continue;
     ReceivedSignal signal{static_cast<int>(info.ssi_signo)};
     if (info.ssi_code == SI_QUEUE)
@@ -126,6 +139,7 @@ std::optional<ReceivedSignal> SignalRelay::take_signal() {
   // The manager does not sleep between the two signals of a stop either.
   if (waiting_signals_.empty() && previous_manager_signal_ &&
       has_finished_broadcast(manager_id_, get_current_time() - previous_manager_signal_->time)) {
+    proxy_.flush_signals();
     receive_signals();
     if (waiting_signals_.empty()) previous_manager_signal_.reset();
   }
@@ -144,6 +158,7 @@ std::optional<ReceivedSignal> SignalRelay::take_signal() {
 }
 
 Duration SignalRelay::get_poll_timeout() const {
+  if (proxy_.has_signal()) return Duration::zero();
   return waiting_signals_.empty() && !previous_manager_signal_ ? Duration::max() : kPollInterval;
 }
 

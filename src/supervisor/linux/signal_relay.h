@@ -6,6 +6,7 @@
 
 #include "common/time.h"
 #include "platform/file_descriptor.h"
+#include "supervisor/linux/main_process_proxy.h"
 
 namespace tocsin {
 
@@ -27,7 +28,8 @@ struct ReceivedSignal {
 // signal from the manager waits until the witness has it too, or the manager has finished.
 class SignalRelay {
  public:
-  explicit SignalRelay(bool has_service_manager);
+  // `proxy` must outlive this object. Once it has started, only its signals count.
+  SignalRelay(bool has_service_manager, MainProcessProxy& proxy);
   SignalRelay(const SignalRelay&) = delete;
   SignalRelay& operator=(const SignalRelay&) = delete;
   ~SignalRelay();
@@ -37,7 +39,9 @@ class SignalRelay {
   void receive_signals();
   // Returns the received signals in their order.
   [[nodiscard]] std::optional<ReceivedSignal> take_signal();
-  [[nodiscard]] bool has_waiting_signal() const { return !waiting_signals_.empty(); }
+  [[nodiscard]] bool has_waiting_signal() const {
+    return !waiting_signals_.empty() || proxy_.has_signal();
+  }
 
   [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
   [[nodiscard]] Duration get_poll_timeout() const;
@@ -50,8 +54,10 @@ class SignalRelay {
   };
 
   void start_witness();
+  [[nodiscard]] std::optional<signalfd_siginfo> read_signal();
   [[nodiscard]] bool take_witnessed_signal(int signal_number);
 
+  MainProcessProxy& proxy_;
   FileDescriptor descriptor_;
   FileDescriptor witness_socket_;
   int manager_id_ = 0;

@@ -77,6 +77,9 @@ void StallDetector::sample_tasks(const std::set<int>& task_ids, PrivatePort& por
   is_idle_ = idle_duration >= kMinIdleDuration && std::ranges::all_of(task_ids, is_task_idle);
   is_stalled_ = is_idle_ && idle_duration >= kMinStallDuration &&
                 std::ranges::none_of(process_ids, has_event_source) &&
+                (!waits_for_timers_ ||
+                 std::ranges::all_of(
+                     task_ids, [&](int task_id) { return has_internal_wait(task_id, port); })) &&
                 sum_cpu_times(process_ids) == cpu_time;
 }
 

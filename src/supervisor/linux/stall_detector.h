@@ -16,6 +16,8 @@ class StallDetector {
   // Call it at intervals. The timers of tasks that satisfy ignores_stop are not part of a stop.
   void sample_tasks(const std::set<int>& task_ids, PrivatePort& port,
                     const std::function<bool(int)>& ignores_stop);
+  // From now on those timers prevent a stall too.
+  void enable_timer_waits() { waits_for_timers_ = true; }
   [[nodiscard]] bool is_idle() const { return is_idle_; }
   // They have been idle for long, and have no connection that could wake them.
   [[nodiscard]] bool is_stalled() const { return is_stalled_; }
@@ -23,6 +25,7 @@ class StallDetector {
  private:
   std::optional<Duration> cpu_time_;
   TimePoint activity_time_;
+  bool waits_for_timers_ = false;
   bool is_idle_ = false;
   bool is_stalled_ = false;
 };

@@ -30,6 +30,12 @@ std::vector<int> list_unit_processes() {
 // Only ExecStop= and ExecStopPost= get it; see systemd.exec(5).
 bool is_stop_variable(const std::string& entry) { return entry.starts_with("SERVICE_RESULT="); }
 
+// With KillMode=process, an earlier stop may have left a process in the unit.
+bool is_own_invocation_variable(const std::string& entry) {
+  const char* const invocation_id = std::getenv("INVOCATION_ID");
+  return invocation_id != nullptr && entry == fmt::format("INVOCATION_ID={}", invocation_id);
+}
+
 }  // namespace
 
 StopCommandState read_stop_command_state() {
@@ -38,7 +44,10 @@ StopCommandState read_stop_command_state() {
     if (getsid(process_id) != process_id || process_id == getsid(0) || is_unreaped_task(process_id))
       continue;
     const std::vector<std::string> environment = read_task_strings(process_id, "environ");
-    if (std::ranges::any_of(environment, is_stop_variable)) return StopCommandState::Running;
+    if (std::ranges::any_of(environment, is_stop_variable) &&
+        std::ranges::any_of(environment, is_own_invocation_variable)) {
+      return StopCommandState::Running;
+    }
     if (environment.empty()) state = StopCommandState::Possible;
   }
   return state;

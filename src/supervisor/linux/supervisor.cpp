@@ -1,5 +1,7 @@
 #include "supervisor/linux/supervisor.h"
 
+#include <sys/wait.h>
+
 #include <algorithm>
 #include <csignal>
 
@@ -26,6 +28,8 @@ constexpr Duration kMaxRelaunchDuration = 90s;  // The default of TimeoutStartSe
 // Longer than the gap between two commands of ExecStop=.
 constexpr Duration kStopCommandGap = 500ms;
 constexpr Duration kStopCommandPollInterval = 20ms;
+// For processes that ignore SIGTERM, before a KillMode= that is unknown here applies to them.
+constexpr Duration kDrainTimeout = 3s;
 const ServiceEnd kRequestedRestart{"the agent restarted the service", 0, true, true};
 
 // Linux takes ephemeral ports from 32768..60999 by default, and operators rarely configure ports
@@ -50,6 +54,11 @@ class Supervisor {
       : link_(std::move(link)), exec_command_(std::move(exec_command)) {}
 
   Result<int> run_event_loop() {
+    // The end of a run waits for all children, so inherited ones must stay with a proxy.
+    if (is_main_process() || (!is_spawned() && waitpid(-1, nullptr, WNOHANG) >= 0)) {
+      TOCSIN_RETURN_IF_ERROR(proxy_.fork_supervisor(signals_.get_descriptor()));
+      if (!is_main_process()) set_parent_death_signal();
+    }
     adopt_orphans();
     if (!is_spawned()) {
       print_diagnostic("tocsin exec: the service starts once the agent answers at socket=" +
@@ -57,21 +66,27 @@ class Supervisor {
     }
     while (!result_) {
       const Duration notification_timeout = suspend_unit_timeouts();
-      std::array<pollfd, 3> entries = {link_.get_poll_entry(),
+      std::array<pollfd, 4> entries = {link_.get_poll_entry(),
                                        {signals_.get_descriptor(), POLLIN, 0},
-                                       {notifications_.get_descriptor(), POLLIN, 0}};
+                                       {notifications_.get_descriptor(), POLLIN, 0},
+                                       {proxy_.get_descriptor(), POLLIN, 0}};
+      if (proxy_.has_ended() && !is_released_) {
+        handle_proxy_loss();
+        continue;
+      }
       poll_descriptors(entries, std::min({link_.get_poll_timeout(), get_service_timeout(),
                                           orphans_.get_poll_timeout(), signals_.get_poll_timeout(),
                                           notification_timeout}));
       orphans_.close_expired_connections();
-      if (entries[1].revents != 0) signals_.receive_signals();
+      if (entries[3].revents != 0) proxy_.receive_messages();
+      if (entries[1].revents != 0 || proxy_.has_signal()) signals_.receive_signals();
       while (const auto signal = signals_.take_signal()) handle_signal(*signal);
       if (entries[2].revents != 0) relay_notifications();
       if (run_) advance_run();
       if (auto request = link_.exchange_messages((entries[0].revents & ~POLLOUT) != 0)) {
         std::visit([&](auto& body) { handle_request(body); }, *request);
       }
-      if (link_.is_lost() && !is_stopping_) handle_signal({SIGTERM});
+      if (link_.is_lost() && !std::exchange(has_lost_agent_, true)) handle_agent_loss();
       if (!run_ && !result_ && get_service_timeout() <= Duration::zero()) {
         if (const Result<> started = start_service(); !started)
           handle_end({started.error().message, 1});
@@ -88,6 +103,8 @@ class Supervisor {
   [[nodiscard]] bool has_service_manager() const {
     return !is_spawned() && is_started_by_service_manager();
   }
+
+  [[nodiscard]] bool is_main_process() const { return !is_spawned() && is_unit_main_process(); }
 
   [[nodiscard]] bool is_waiting_for_predecessor() const {
     return settings_->has_stopping_predecessor && launch_time_ == TimePoint();
@@ -122,6 +139,8 @@ class Supervisor {
     notifications_.relay_messages(is_restarting_, [this](int process_id) {
       return run_ && run_->get_processes().is_main_or_server(process_id);
     });
+    if (run_ && !is_isolated_)
+      run_->get_processes().set_announced_process(notifications_.get_announced_main_id());
   }
 
   void advance_run() {
@@ -167,13 +186,76 @@ class Supervisor {
     return time < stop_command_time_ + kStopCommandGap;
   }
 
-  void stop_defunct_service() {
+  // True if the unit ends with the main process, and systemd can stop the remaining processes.
+  [[nodiscard]] bool can_release_processes() {
     const ServiceProcesses& processes = run_->get_processes();
+    if (!processes.get_main_end() || !is_main_process() || is_restarting_ ||
+        !(processes.is_terminating() || processes.needs_termination())) {
+      return false;
+    }
+    if (!main_end_time_) main_end_time_ = get_current_time();
+    // Without Tocsin, a server that has outlived its wrapper may have been $MAINPID, by PIDFile=.
+    if (processes.get_server_id() != 0 && get_unit_kill_mode() != "control-group") return false;
+    if (kill_time_) return false;  // They have had the supervisor's signal.
+    if (processes.is_ending_by_crash() || processes.get_main_end().value().has_crashed)
+      return read_stop_command_state() == StopCommandState::Running;
+    if (!get_unit_kill_mode().empty()) return true;
+    // A unit that states no mode may rely on the supervisor's SIGTERM, unless that has no effect.
+    if (!processes.is_terminating() || processes.is_termination_deferred())
+      return read_stop_command_state() != StopCommandState::Absent;
+    return get_current_time() - *main_end_time_ >= kDrainTimeout &&
+           processes.is_termination_ignored();
+  }
+
+  // From now on the supervisor only traces the remaining processes, which would die without it.
+  void release_processes() {
+    is_released_ = true;
+    is_stopping_ = true;
+    is_restarting_ = false;
+    kill_time_.reset();
+    link_.disable_reconnection();
+    port_reservations_ = {};
+    if (run_) run_->get_processes().release_processes();
+  }
+
+  // SIGKILL for $MAINPID is meant for the main process alone.
+  void handle_proxy_loss() {
+    release_processes();
+    if (!run_) {
+      result_ = 0;
+      return;
+    }
+    const ServiceProcesses& processes = run_->get_processes();
+    if (!processes.has_listened()) return handle_end(run_->get_main_end());
+    processes.forward_signal({SIGKILL});
+    // systemd might leave it running beside the next instance.
+    if (get_unit_kill_mode() != "control-group") signal_process(processes.get_server_id(), SIGKILL);
+  }
+
+  void handle_agent_loss() {
+    if (!is_stopping_) handle_signal({SIGTERM});
+    // Processes that get no more execution filters must get no more input.
+    if (is_released_ && run_) run_->get_processes().reset_private_sockets();
+  }
+
+  void stop_defunct_service() {
+    if (is_released_) return;
+    if (can_release_processes()) {
+      const ServiceEnd end = select_unit_end(run_->get_main_end());
+      release_processes();
+      return proxy_.request_exit(end.exit_status, end.signal_number);
+    }
+    const ServiceProcesses& processes = run_->get_processes();
+    if (processes.is_termination_deferred() && processes.get_main_id() == 0 &&
+        (processes.get_server_id() != 0 || !processes.get_main_end() ||
+         !must_wait_for_stop_command())) {
+      return run_->begin_termination(/*is_signalled=*/false);
+    }
     if (processes.needs_termination()) {
       if (must_wait_for_stop_command()) return run_->postpone_termination(kStopCommandPollInterval);
       const bool was_killed = processes.get_main_end().value().event.kind == TaskEventKind::Killed;
       if ((processes.is_ending_by_crash() || was_killed) && has_service_manager() &&
-          has_mixed_kill_mode())
+          get_unit_kill_mode() == "mixed")
         return run_->abandon_processes();
       // With KillSignal=SIGINT or SIGQUIT the other processes are stopping already.
       if (broadcast_stop_time_ &&
@@ -214,7 +296,12 @@ class Supervisor {
     if (signal.number != SIGTERM || !is_restarting_) run_->forward_signal(signal);
     if (!is_final) return;
     is_restarting_ = false;
-    // The service manager has its own timeout.
+    // The service manager has its own timeout. A lone SIGTERM may come from ExecStop=.
+    if (is_main_process() && !signal.is_broadcast &&
+        !(signal.is_unit_stop && get_unit_kill_mode().empty()) &&
+        run_->get_processes().has_listened()) {
+      return run_->get_processes().begin_deferred_termination();
+    }
     run_->begin_termination(signal.is_broadcast);
   }
 
@@ -258,8 +345,22 @@ class Supervisor {
     link_.report_event(FilterReport{filter_update_.update_id});
   }
 
+  [[nodiscard]] bool was_run_healthy(const ServiceEnd& end) const {
+    return end.was_ready &&
+           (end.has_crashed || get_current_time() - launch_time_ > kMaxLaunchInterval);
+  }
+
+  // The restart after a crash may have failed for lack of the unit's own steps, such as
+  // ExecStartPre=. The unit then ends with that crash, so that Restart= applies to it.
+  [[nodiscard]] ServiceEnd select_unit_end(const ServiceEnd& end) const {
+    const bool is_failure = !is_stopping_ && !was_run_healthy(end) && end.signal_number == 0;
+    return is_failure ? crash_end_.value_or(end) : end;
+  }
+
   void handle_end(ServiceEnd end) {
     relay_notifications();
+    if (!is_stopping_ && has_service_manager())
+      is_stopping_ = read_stop_command_state() == StopCommandState::Running;
     if (run_) previous_recorder_ = run_->get_recorder();
     if (run_) previous_socket_counts_ = run_->get_socket_counts();
     auto sockets = run_ && !is_stopping_ ? run_->release_sockets() : std::vector<FileDescriptor>();
@@ -267,6 +368,7 @@ class Supervisor {
     orphans_.adopt_sockets(std::move(sockets));
     kill_time_.reset();
     stop_command_deadline_.reset();
+    main_end_time_.reset();
     relaunch_deadline_ = get_current_time() + kMaxRelaunchDuration;
     is_restarting_ = false;
     if (is_stopping_) result_ = 0;
@@ -274,23 +376,16 @@ class Supervisor {
     // The service manager expects the unit to end after its own signal, such as a watchdog's.
     const bool was_signalled = std::exchange(forwarded_signals_, {}).contains(end.signal_number);
     is_stopping_ |= notifications_.has_announced_stop();
-    const bool was_healthy =
-        end.was_ready &&
-        (end.has_crashed || get_current_time() - launch_time_ > kMaxLaunchInterval);
     if (!is_spawned() && (is_stopping_ || was_signalled || !end.was_ready || !end.has_crashed)) {
       if (end.exit_status != 0) print_diagnostic("tocsin exec: " + end.reason);
-      // The restart after a crash may have failed for lack of the unit's own steps, such as
-      // ExecStartPre=. The unit then ends with that crash, so that Restart= applies to it.
-      const bool has_restart_failed =
-          crash_end_ && !is_stopping_ && !was_healthy && end.signal_number == 0;
-      const ServiceEnd& unit_end = has_restart_failed ? *crash_end_ : end;
+      const ServiceEnd unit_end = select_unit_end(end);
       result_ = unit_end.exit_status;
       fatal_signal_ = unit_end.signal_number;
     }
     crash_end_ = end.has_crashed && end.exit_status != 0 ? std::optional(end) : std::nullopt;
-    launch_interval_ =
-        was_healthy ? kMinLaunchInterval
-                    : std::clamp(2 * launch_interval_, kMinLaunchInterval, kMaxLaunchInterval);
+    launch_interval_ = was_run_healthy(end) ? kMinLaunchInterval
+                                            : std::clamp(2 * launch_interval_, kMinLaunchInterval,
+                                                         kMaxLaunchInterval);
     link_.report_stop(std::move(end.reason));
   }
 
@@ -378,6 +473,7 @@ class Supervisor {
     run_.emplace(std::move(launched), is_isolated_, std::move(port), std::move(recorder), hasher_,
                  build_flag_, [this](const ServiceEvent& event) { report_run_event(event); });
     if (launch.translates_packet_info) run_->translate_packet_info();
+    if (has_service_manager()) run_->get_processes().enable_timer_waits();
     run_->expect_sockets(previous_socket_counts_);
     run_->set_filters(filter_update_);
     return {};
@@ -385,8 +481,9 @@ class Supervisor {
 
   AgentLink link_;
   const std::vector<std::string> exec_command_;
-  SignalRelay signals_{has_service_manager()};
-  NotificationRelay notifications_{!is_spawned()};
+  MainProcessProxy proxy_;
+  SignalRelay signals_{has_service_manager(), proxy_};
+  NotificationRelay notifications_{!is_spawned(), proxy_};
 
   std::optional<SupervisorSettings> settings_;
   bool is_isolated_ = true;  // A service with a user of its own is kept apart by file permissions.
@@ -406,6 +503,7 @@ class Supervisor {
   Duration launch_interval_{};
   std::optional<TimePoint> kill_time_;  // Set once the service has been asked to stop.
   std::optional<TimePoint> broadcast_stop_time_;
+  std::optional<TimePoint> main_end_time_;
   std::optional<TimePoint> stop_command_deadline_;
   TimePoint stop_command_time_;  // When ExecStop= may last have been running.
   TimePoint relaunch_deadline_;  // Until then the next run's start is exempt from the watchdog.
@@ -415,6 +513,8 @@ class Supervisor {
   bool has_notified_readiness_ = false;
   bool is_restarting_ = false;
   bool is_stopping_ = false;
+  bool is_released_ = false;
+  bool has_lost_agent_ = false;
   std::optional<Result<int>> result_;
   int fatal_signal_ = 0;
 };
