@@ -98,6 +98,11 @@ Result<> ProtectedService::start_supervisor(const Config& host_config) {
           [this] {
             catalog_.handle_filter_report();
             open_pending_backend();
+          },
+      .on_partial_stop =
+          [this](const std::string& reason) {
+            is_partially_stopped_ = true;
+            record_stop_reason(reason);
           }};
   TOCSIN_ASSIGN_OR_RETURN(
       supervisor,
@@ -173,6 +178,7 @@ void ProtectedService::open_pending_backend() {
   const RunningService& service = *last_start_;
   catalog_.handle_filter_report();  // A supervisor of version 0.3.0 sends none.
   stop_reason_.clear();
+  is_partially_stopped_ = false;
   context_.guard.set_backend(config_.name, service.backend, service.build_flag, service.routes);
   catalog_.get_live_enforcement().set_backend_open(true);
   context_.events.write_event("service_started", {{"service", config_.name},
@@ -198,6 +204,10 @@ void ProtectedService::handle_stopped(const std::string& reason) {
   is_backend_pending_ = false;
   context_.guard.set_backend(config_.name, std::nullopt);
   catalog_.get_live_enforcement().set_backend_open(false);
+  record_stop_reason(reason);
+}
+
+void ProtectedService::record_stop_reason(const std::string& reason) {
   if (reason == stop_reason_) return;
   stop_reason_ = reason;
   spdlog::warn("service={} stopped: {}", config_.name, escape_bytes(reason, 1024));

@@ -55,6 +55,7 @@ class ProtectedService {
   void submit_shadow_sample(ObservedSession session);
   void set_gate_override(TimePoint deadline);
   bool restart_service(bool is_forced) { return supervisor_->restart_service(is_forced); }
+  [[nodiscard]] bool is_partially_stopped() const { return is_partially_stopped_; }
 
   [[nodiscard]] const ServiceConfig& get_config() const { return config_; }
   [[nodiscard]] FilterCatalog& get_catalog() const { return catalog_; }
@@ -122,6 +123,7 @@ class ProtectedService {
   void handle_ready(RunningService service);
   void serve_build(const RunningService& service);
   void open_pending_backend();
+  void record_stop_reason(const std::string& reason);
   void defer_build(RunningService service, Duration delay);
   void serve_deferred_build();
   void start_check(PendingCheck pending_check);
@@ -172,7 +174,8 @@ class ProtectedService {
   ServiceScreening screening_;
   AlertReverifier reverifier_;
   std::shared_ptr<DeferredStart> deferred_start_;  // Resetting it cancels its timer.
-  bool is_backend_pending_ = false;  // The last start waits for its execution filters.
+  bool is_partially_stopped_ = false;  // The back end stays open for its remaining listeners.
+  bool is_backend_pending_ = false;    // The last start waits for its execution filters.
   std::shared_ptr<ServiceMonitor> supervisor_;
   std::shared_ptr<WorkerPool> pool_;
   std::unique_ptr<Detector> detector_;

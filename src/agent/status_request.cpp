@@ -76,6 +76,7 @@ Json describe_service(const ProtectedService& service, const GuardServiceStatus&
       {"protocol", to_string(settings.protocol)},
       {"mode", to_string(settings.mode)},
       {"serving", is_gate_open && guard.has_backend && listener_error.empty() &&
+                      !service.is_partially_stopped() &&
                       !service.get_screening().is_holding_all_input(guard)},
       {"listener_error", listener_error},
       {"running", service.get_stop_reason().empty()},

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <cstdint>
 #include <memory>
 
 #include "common/result.h"
@@ -24,21 +25,26 @@ class SharedFlag {
   SharedFlag& operator=(const SharedFlag&) = delete;
   ~SharedFlag();
 
-  [[nodiscard]] bool is_set() const { return value_->load() != 0; }
+  [[nodiscard]] bool is_set() const { return (value_->load() & kValueMask) != 0; }
   void set() { value_->store(1); }
+  // Linux only. Like set, and the kernel clears the flag when the calling thread ends, even by
+  // SIGKILL. The caller must be the main thread, and use no robust mutex or other such flag.
+  void set_until_exit();
   void clear() { value_->store(0); }
   [[nodiscard]] const std::shared_ptr<const FileDescriptor>& get_descriptor() const {
     return descriptor_;
   }
 
  private:
+  static constexpr std::uint32_t kValueMask = 0x3fffffff;  // FUTEX_TID_MASK.
+
   SharedFlag(FileDescriptor descriptor, void* mapping)
       : descriptor_(std::make_shared<FileDescriptor>(std::move(descriptor))),
-        value_(static_cast<std::atomic<char>*>(mapping)) {}
+        value_(static_cast<std::atomic<std::uint32_t>*>(mapping)) {}
   static Result<std::shared_ptr<SharedFlag>> map_file(FileDescriptor descriptor, int protection);
 
   std::shared_ptr<const FileDescriptor> descriptor_;
-  std::atomic<char>* value_;
+  std::atomic<std::uint32_t>* value_;
 };
 
 }  // namespace tocsin

@@ -36,6 +36,8 @@ class ServiceMonitor {
     std::function<void(const ExecutionFilterHit&)> on_filter_hit;
     // The result of get_filter_failures may have changed.
     std::function<void()> on_filter_report;
+    // The server has closed its first listener, and still has another one.
+    std::function<void(const std::string& reason)> on_partial_stop;
   };
 
   // With settings.command: spawns the supervisor, and again if it dies. Destruction of the client,

@@ -397,3 +397,14 @@ def test_exec_is_accepted_by_an_agent_that_missed_the_end_of_its_predecessor(ser
     service.host.send_signal(signal.SIGCONT)
     wait_until(lambda: service.read_log() == CLEAN_RESTART or service.process.poll())
     assert service.process.poll() is None
+
+
+def test_inherited_child_does_not_prevent_the_restart_after_a_crash(service):
+    script = 'tail --pid=$$ -f /etc/passwd >/dev/null & exec "$@"'
+    service.start_with_exec(prefix=["sh", "-c", script, "launcher"])
+    service.wait_for_start(1)
+    os.kill(service.host.get_service_status()["pid"], signal.SIGABRT)
+    service.wait_for_start(2)
+    service.process.terminate()
+    service.process.wait(TIMEOUT_SECONDS)
+    assert service.read_log()[-2:] == [SIGTERM, "saved"]

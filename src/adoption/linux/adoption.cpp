@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "config/config.h"
+#include "config/file_checks.h"
 #include "platform/child_process.h"
 #include "platform/linux/process/procfs.h"
 
@@ -150,7 +151,7 @@ Result<> undo_adoption(const std::string& unit_name, const AdoptionContext& cont
       original_text.substr(0, start) + original_text.substr(end + end_marker.size());
   // Keys after the END comment belong to the removed table, and would pass to the preceding one.
   const Result<Config> original = parse_config(original_text, context.config_path);
-  const Result<Config> remainder = parse_config(text, context.config_path);
+  Result<Config> remainder = parse_config(text, context.config_path);
   const auto is_unchanged = [&](const ServiceConfig& service) {
     return std::ranges::count(original->services, service) > 0;
   };
@@ -159,10 +160,15 @@ Result<> undo_adoption(const std::string& unit_name, const AdoptionContext& cont
                       context.config_path.native(), unit_name);
   }
   TOCSIN_RETURN_IF_ERROR(remainder);
-  // If the agent is away or may refuse the change, nothing stops before it has accepted that.
-  const bool stops_first = context.reload_agent() && !is_supervised_by_unit(unit_name);
   TOCSIN_ASSIGN_OR_RETURN(dependent_units, list_dependent_units(unit_name));
   ignore_stop_signals();
+  // If the agent is away or may refuse the change, nothing stops before it has accepted that.
+  bool is_acceptable = context.reload_agent().has_value();
+  if (!is_acceptable && check_config_files(*remainder)) {  // The error may be in the removed table.
+    TOCSIN_RETURN_IF_ERROR(write_config(context.config_path, text));
+    is_acceptable = context.is_agent_running();
+  }
+  const bool stops_first = is_acceptable && !is_supervised_by_unit(unit_name);
   // ExecStop= may need the guard's listener to reach the service. The stop fails for a deleted
   // unit.
   if (stops_first) std::ignore = run_systemctl({"stop", "--", unit_name});

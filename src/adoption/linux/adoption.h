@@ -12,6 +12,7 @@ struct AdoptionContext {
   Path config_path;
   std::function<Result<>()> reload_agent;
   std::function<Result<>(const std::string& service_name)> wait_until_running;
+  std::function<bool()> is_agent_running;
 };
 
 [[nodiscard]] Path get_drop_in_path(const std::string& unit_name);

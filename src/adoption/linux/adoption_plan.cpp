@@ -7,11 +7,13 @@
 
 #include "alert/alert.h"
 #include "common/replay_script.h"
+#include "common/text.h"
 
 namespace tocsin {
 namespace {
 
 constexpr std::uint16_t kFirstBackendPort = 61001;
+constexpr int kDefaultUnitStopSeconds = 90;  // Of TimeoutStopSec=.
 
 // JSON's strings and arrays of strings are also TOML's.
 std::string format_toml_value(const nlohmann::json& value) {
@@ -165,10 +167,23 @@ std::string format_replica_table(const RunningUnit& unit, const std::string& ser
                      format_toml_value(files));
 }
 
-std::string quote_unit_argument(const std::string& argument) {
+// Parses a time span of `systemctl show`, such as "1min 30s", to whole seconds of at most one day.
+int parse_timeout_seconds(const std::string& text) {
+  constexpr int kMaxSeconds = 24 * 3600;
+  int seconds = 0;
+  for (const std::string& word : split_words(text, " ")) {
+    if (word.ends_with("ms") || word.ends_with("us")) continue;
+    const std::string suffix = word.substr(word.find_last_of("0123456789") + 1);
+    if (suffix != "s" && suffix != "min" && suffix != "h") return kMaxSeconds;
+    seconds += std::atoi(word.c_str()) * (suffix == "s" ? 1 : 60) * (suffix == "h" ? 60 : 1);
+  }
+  return std::min(seconds, kMaxSeconds);
+}
+
+std::string quote_unit_argument(const std::string& argument, bool expands_variables = true) {
   std::string text;
   for (const char character : argument)
-    text.append(character == '%' || character == '$' ? 2 : 1, character);
+    text.append(character == '%' || (expands_variables && character == '$') ? 2 : 1, character);
   return format_toml_value(text);
 }
 
@@ -187,6 +202,10 @@ std::string format_unit_settings(const RunningUnit& unit) {
     text += fmt::format("Environment=TOCSIN_KILL_SIGNAL={}\n", unit.get_property("KillSignal"));
   const std::string type = unit.get_property("Type");
   if (type == "forking") text += "Type=notify\n";
+  if (const std::string path = unit.get_property("PIDFile"); type == "forking" && !path.empty()) {
+    text += fmt::format("Environment={}\n", quote_unit_argument("TOCSIN_PID_FILE=" + path,
+                                                                /*expands_variables=*/false));
+  }
   if (type == "forking" && unit.get_property("NotifyAccess") == "none")
     text += "Environment=TOCSIN_HIDE_NOTIFY_SOCKET=1\n";
   if (type == "forking" && unit.get_property("NotifyAccess") != "none")
@@ -234,6 +253,9 @@ Result<AdoptionPlan> plan_adoption(const RunningUnit& unit, AdoptionChoices choi
                       listeners[0].endpoint.port);
   if (const std::string user = unit.get_property("User"); !user.empty())
     table += fmt::format("user = {}\n", format_toml_value(user));
+  if (const int seconds = parse_timeout_seconds(unit.get_property("TimeoutStopUSec"));
+      seconds > kDefaultUnitStopSeconds)
+    table += fmt::format("stop_timeout = \"{}s\"\n", seconds);
   if (plan.is_transparent) table += "client_address = \"transparent\"\n";
   if (!choices.allowed_networks.empty()) {
     table += fmt::format("allow = {}\n", format_toml_value(choices.allowed_networks));

@@ -83,7 +83,10 @@ Result<> adopt_unit(const AdoptOptions& options) {
       [&] {
         return query_agent(options, {{"command", "reload"}}).map([](const nlohmann::json&) {});
       },
-      std::bind_front(wait_until_running, options)};
+      std::bind_front(wait_until_running, options),
+      [&] {
+        return query_agent(options, {{"command", "status"}}).has_value();
+      }};
   if (options.should_undo) {
     TOCSIN_RETURN_IF_ERROR(undo_adoption(unit_name, context));
     return print_report(

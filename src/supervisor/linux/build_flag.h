@@ -33,8 +33,9 @@ class BuildFlag {
   // Keeps the flag if build_id is unchanged. Returns null if no flag can be created.
   [[nodiscard]] std::shared_ptr<const SharedFlag> set_build(const BuildId& build_id) {
     if (std::exchange(build_id_, build_id) != build_id) clear();
-    if (flag_) flag_->set();
     if (!flag_) flag_ = SharedFlag::create().value_or(nullptr);
+    // Any user can bind the private port once the supervisor has ended.
+    if (flag_) flag_->set_until_exit();
     return flag_;
   }
 

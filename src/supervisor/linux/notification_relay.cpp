@@ -106,8 +106,9 @@ std::vector<std::string> NotificationRelay::adapt_environment(
     std::vector<std::string> environment) const {
   std::erase(environment, "TOCSIN_FORKING=1");
   std::erase(environment, "TOCSIN_NOTIFY_ACCESS=main");
-  std::erase_if(environment,
-                [](const std::string& entry) { return entry.starts_with("TOCSIN_KILL_"); });
+  std::erase_if(environment, [](const std::string& entry) {
+    return entry.starts_with("TOCSIN_KILL_") || entry.starts_with("TOCSIN_PID_FILE=");
+  });
   if (std::erase(environment, "TOCSIN_HIDE_NOTIFY_SOCKET=1") != 0) {
     std::erase(environment, "NOTIFY_SOCKET=" + manager_path_);
   } else if (!path_.empty()) {

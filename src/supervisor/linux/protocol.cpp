@@ -114,7 +114,10 @@ struct EventEncoder {
                                                         exec.call.arguments.end());
   }
 
-  void operator()(const ServiceStop& stop) { message.set_stop_reason(stop.reason); }
+  void operator()(const ServiceStop& stop) {
+    message.set_stop_reason(stop.reason);
+    message.set_is_partial_stop(stop.is_partial);
+  }
 
   void operator()(const FilterReport& report) {
     message.mutable_filter_report()->set_update_id(report.update_id);
@@ -243,7 +246,8 @@ Result<ServiceEvent> decode_service_event(DescriptorMessage received) {
     return decode_ready(message.ready(), message.process_id(), std::move(received.descriptors));
   }
   if (message.has_crash()) return decode_crash(message.crash(), {time, message.process_id()});
-  if (message.has_stop_reason()) return ServiceStop{message.stop_reason()};
+  if (message.has_stop_reason())
+    return ServiceStop{message.stop_reason(), message.is_partial_stop()};
   if (message.has_filter_report()) return decode_filter_report(message.filter_report());
   if (message.has_filter_hit()) {
     TOCSIN_ASSIGN_OR_RETURN(bug_id, BugId::from_bytes(message.filter_hit().bug_id()));

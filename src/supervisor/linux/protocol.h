@@ -29,6 +29,7 @@ using AgentRequest =
 
 struct ServiceStop {
   std::string reason;
+  bool is_partial = false;  // The server runs, and has closed only some of its listeners.
 };
 // The service runs no further instruction without the update's filters, except the failed ones.
 struct FilterReport {

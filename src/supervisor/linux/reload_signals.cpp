@@ -27,24 +27,41 @@ std::optional<int> read_signal_sender(int task_id) {
 }
 
 bool ReloadDelay::defer_signal(int process_id, int signal_number) {
-  const bool is_same = process_id == process_id_ && signal_number == signal_number_;
-  if (send_time_) return is_same;  // Pending signals merge.
-  if (std::exchange(is_sent_, false) && is_same) return false;
-  process_id_ = process_id;
-  signal_number_ = signal_number;
-  send_time_ = get_current_time() + kDrainTime;
+  if (deferred_signals_.empty()) {
+    if (std::exchange(process_id_, process_id) != process_id) resent_signals_.clear();
+    send_time_ = get_current_time() + kDrainTime;
+  }
+  if (process_id != process_id_) return false;
+  // Pending signals merge.
+  if (std::ranges::count(deferred_signals_, signal_number) == 0)
+    deferred_signals_.push_back(signal_number);
   return true;
 }
 
+bool ReloadDelay::defer_later_signal(int task_id, int signal_number) {
+  return !deferred_signals_.empty() &&
+         (signal_number == SIGTERM || can_request_reload(signal_number)) &&
+         is_thread_of_process(task_id, process_id_) && read_signal_sender(task_id).has_value() &&
+         defer_signal(process_id_, signal_number);
+}
+
+bool ReloadDelay::take_resent_signal(int task_id, int signal_number) {
+  return resent_signals_.contains(signal_number) && is_thread_of_process(task_id, process_id_) &&
+         resent_signals_.erase(signal_number) != 0;
+}
+
+// One at a time, because the kernel delivers pending signals in the order of their numbers.
 void ReloadDelay::send_due_signal() {
   if (get_poll_timeout() > Duration::zero()) return;
-  send_time_.reset();
-  is_sent_ = true;
-  if (is_unreaped_task(process_id_)) signal_process(process_id_, signal_number_);
+  const int signal_number = deferred_signals_.front();
+  deferred_signals_.pop_front();
+  send_time_ = get_current_time() + kDrainTime;
+  resent_signals_.insert(signal_number);
+  if (is_unreaped_task(process_id_)) signal_process(process_id_, signal_number);
 }
 
 Duration ReloadDelay::get_poll_timeout() const {
-  return send_time_ ? *send_time_ - get_current_time() : Duration::max();
+  return deferred_signals_.empty() ? Duration::max() : send_time_ - get_current_time();
 }
 
 }  // namespace tocsin

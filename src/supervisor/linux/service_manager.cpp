@@ -48,6 +48,11 @@ std::string_view get_unit_kill_mode() {
   return mode != nullptr ? mode : "";
 }
 
+std::string get_unit_pid_file() {
+  const char* const path = std::getenv("TOCSIN_PID_FILE");
+  return path != nullptr ? path : "";
+}
+
 int get_unit_kill_signal() {
   const char* const text = std::getenv("TOCSIN_KILL_SIGNAL");
   const int signal_number = text != nullptr ? std::atoi(text) : 0;

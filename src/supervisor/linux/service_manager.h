@@ -18,6 +18,8 @@ namespace tocsin {
 [[nodiscard]] int find_service_manager_id();
 // The KillMode= that the drop-in file states, or "".
 [[nodiscard]] std::string_view get_unit_kill_mode();
+// The PIDFile= that the drop-in file states, or "".
+[[nodiscard]] std::string get_unit_pid_file();
 // The KillSignal= that the drop-in file states for all processes of the unit, or SIGTERM.
 [[nodiscard]] int get_unit_kill_signal();
 

@@ -306,7 +306,9 @@ class Client final : public ServiceMonitor {
     call_handler(handlers->on_ready, std::get_if<RunningService>(&event));
     call_handler(handlers->on_crash, std::get_if<ServiceCrash>(&event));
     call_handler(handlers->on_exec, std::get_if<ServiceExec>(&event));
-    call_handler(handlers->on_stopped, stop ? &stop->reason : nullptr);
+    if (stop)
+      call_handler(stop->is_partial ? handlers->on_partial_stop : handlers->on_stopped,
+                   &stop->reason);
     call_handler(handlers->on_filter_hit, std::get_if<ExecutionFilterHit>(&event));
     if (handlers->on_filter_report && std::holds_alternative<FilterReport>(event))
       handlers->on_filter_report();

@@ -8,6 +8,7 @@
 
 #include "platform/clock.h"
 #include "platform/files.h"
+#include "platform/linux/io/open_file.h"
 #include "platform/linux/network/service_socket.h"
 #include "platform/linux/process/process_control.h"
 #include "platform/linux/process/procfs.h"
@@ -50,6 +51,10 @@ void ServiceProcesses::observe_exec(int process_id) {
 }
 
 void ServiceProcesses::observe_socket(int process_id, int socket, bool is_listen_call) {
+  if (is_listen_call == (get_socket_protocol(socket) == Protocol::Tcp) &&
+      port_.is_private_socket(socket) && !port_.is_first_listener_socket(socket)) {
+    extra_watch_.add_socket(socket);
+  }
   if (is_listen_call != (protocol_ == Protocol::Tcp) || !port_.is_first_listener_socket(socket))
     return;
   // Workers may open further sockets on the port.
@@ -171,6 +176,20 @@ void ServiceProcesses::handle_main_end(const ProcessEnd& end, bool was_server) {
   }
   main_executable_ = read_task_link(main_id_, "exe");
   main_end_.reset();
+}
+
+void ServiceProcesses::apply_pid_file() {
+  if (pid_file_path_.empty() || !has_daemonised_ || !has_listened_ || main_end_ || is_terminating_)
+    return;
+  const Result<Bytes> text =
+      open_regular_file(pid_file_path_).and_then([](const FileDescriptor& file) {
+        return read_open_file(file.get(), 0, /*max_bytes=*/32);
+      });
+  const int process_id = std::atoi(text.value_or("").c_str());
+  if (!task_ids_.contains(process_id) || !is_process(process_id)) return;
+  main_id_ = process_id;
+  main_executable_ = read_task_link(main_id_, "exe");
+  pid_file_path_.clear();
 }
 
 bool ServiceProcesses::has_server_name(int process_id) const {
@@ -383,6 +402,7 @@ void ServiceProcesses::check_listener() {
   next_check_time_ = get_current_time() + kCheckInterval;
   if (is_ending_by_crash_) return check_survivors();
   appoint_late_successor();
+  apply_pid_file();
   failed_check_count_ = watch_.is_listening() ? 0 : std::min(failed_check_count_ + 1, 2);
   if (failed_check_count_ == 0) {
     outage_time_.reset();

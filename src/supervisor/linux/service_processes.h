@@ -33,6 +33,9 @@ class ServiceProcesses {
   void set_announced_process(int process_id) { announced_id_ = process_id; }
   // After a crash, a sleeping process is waited for even if it ignores SIGTERM, as by systemd.
   void enable_timer_waits() { stall_detector_.enable_timer_waits(); }
+  // The process that this file names becomes the main one, once the command has daemonised.
+  void set_pid_file(std::string path) { pid_file_path_ = std::move(path); }
+  void apply_pid_file();
   void observe_exec(int process_id);
   // Call after a bind, and before a listen.
   void observe_socket(int process_id, int socket, bool is_listen_call);
@@ -86,6 +89,12 @@ class ServiceProcesses {
   [[nodiscard]] bool is_termination_deferred() const { return is_termination_deferred_; }
   // True if every process ignores SIGTERM.
   [[nodiscard]] bool is_termination_ignored() const;
+  [[nodiscard]] bool has_server_crashed() const { return has_server_crashed_; }
+  [[nodiscard]] bool has_listener() const { return watch_.is_listening() || has_other_listener(); }
+  // True if the server runs, and a listener other than the first is open.
+  [[nodiscard]] bool has_other_listener() const {
+    return server_id_ != 0 && !is_ending_by_crash_ && extra_watch_.is_listening();
+  }
   [[nodiscard]] bool has_daemonised() const { return has_daemonised_; }
   [[nodiscard]] const std::optional<ProcessEnd>& get_main_end() const { return main_end_; }
   // True if the main process has ended without a successor, and the others must be stopped.
@@ -121,6 +130,8 @@ class ServiceProcesses {
   PrivatePort& port_;
   Protocol protocol_;
   ListenerWatch watch_;
+  ListenerWatch extra_watch_;  // The listeners after the first.
+  std::string pid_file_path_;  // Empty once it is applied.
 
   int main_id_ = 0;    // 0 if there is none.
   int server_id_ = 0;  // Likewise.

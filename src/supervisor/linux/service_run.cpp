@@ -150,13 +150,17 @@ void ServiceRun::apply_settings(const ReplicaSettings& settings) {
 void ServiceRun::report_listener_change() {
   const bool has_outage = processes_.get_outage_time().has_value();
   const bool had_outage = std::exchange(is_outage_reported_, has_outage);
-  if (has_outage && !had_outage) report_event_(ServiceStop{"the service has stopped listening"});
+  const bool was_partial =
+      std::exchange(is_outage_partial_, has_outage && processes_.has_other_listener());
+  if (has_outage && (!had_outage || (was_partial && !is_outage_partial_)))
+    report_event_(ServiceStop{"the service has stopped listening", is_outage_partial_});
   const int main_id = processes_.get_main_id();
   const bool has_new_main = main_id != 0 && main_id != reported_main_id_;
   if (!has_outage && !build_report_time_ && (had_outage || has_new_main)) report_build();
 }
 
 void ServiceRun::forward_signal(const ReceivedSignal& signal) {
+  processes_.apply_pid_file();
   // A service that reads its signals from a descriptor has no signal-delivery stop.
   const std::uint64_t blocked_signals = read_signal_set(processes_.get_main_id(), "SigBlk");
   if (is_ready_ && can_request_reload(signal.number) &&
@@ -313,6 +317,8 @@ void ServiceRun::follow_server() {
 
 bool ServiceRun::handle_signal(const TaskEvent& event) {
   if (const auto crash = crash_monitor_.observe_signal(event)) report_crash(*crash);
+  const bool is_resent = reload_delay_.take_resent_signal(event.task_id, event.value);
+  if (!is_resent && reload_delay_.defer_later_signal(event.task_id, event.value)) return false;
   if (event.value == SIGTERM &&
       processes_.is_repeated_termination(
           read_status_number(event.task_id, "Tgid"),
@@ -321,11 +327,11 @@ bool ServiceRun::handle_signal(const TaskEvent& event) {
   }
   if (event.value == SIGTERM) processes_.follow_wrapper(event.task_id);
   if (is_fatal_signal(event.task_id, event.value)) handle_fatal_stop(event.task_id);
-  return !is_ready_ || !can_request_reload(event.value) || handle_reload_signal(event);
+  return !is_ready_ || !can_request_reload(event.value) || handle_reload_signal(event, is_resent);
 }
 
 // Services use most signals among their own processes too, so those count only from outside.
-bool ServiceRun::handle_reload_signal(const TaskEvent& event) {
+bool ServiceRun::handle_reload_signal(const TaskEvent& event, bool is_resent) {
   const std::optional<int> sender_id = read_signal_sender(event.task_id);
   const bool is_external =
       sender_id && (is_isolated_ ? *sender_id == 0 : !task_ids_.contains(*sender_id));
@@ -336,7 +342,7 @@ bool ServiceRun::handle_reload_signal(const TaskEvent& event) {
   if (is_request && !processes_.is_terminating() && recorder_.has_outdated_build_file()) {
     build_flag_.suspend();
     build_report_time_ = get_current_time() + 2 * ReloadDelay::kDrainTime;
-    if (reload_delay_.defer_signal(process_id, event.value)) return false;
+    if (!is_resent && reload_delay_.defer_signal(process_id, event.value)) return false;
   }
   if (is_request || event.value == SIGHUP) observe_reload(event.task_id);
   return true;

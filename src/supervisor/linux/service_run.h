@@ -98,7 +98,7 @@ class ServiceRun {
   void handle_termination(const TaskEvent& event);
   // Returns false if the signal must not be delivered.
   [[nodiscard]] bool handle_signal(const TaskEvent& event);
-  [[nodiscard]] bool handle_reload_signal(const TaskEvent& event);
+  [[nodiscard]] bool handle_reload_signal(const TaskEvent& event, bool is_resent);
   void observe_reload(int stopped_task_id);
   [[nodiscard]] ServiceEnd describe_end(const ProcessEnd& end) const;
   void resume_startup();
@@ -159,6 +159,7 @@ class ServiceRun {
   int recorded_server_id_ = 0;
   int reported_main_id_ = 0;
   bool is_outage_reported_ = false;
+  bool is_outage_partial_ = false;
   std::optional<ServiceEnd> end_;
 };
 

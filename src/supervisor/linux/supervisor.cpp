@@ -30,6 +30,8 @@ constexpr Duration kStopCommandGap = 500ms;
 constexpr Duration kStopCommandPollInterval = 20ms;
 // For processes that ignore SIGTERM, before a KillMode= that is unknown here applies to them.
 constexpr Duration kDrainTimeout = 3s;
+// See SuccessExitStatus= in systemd.service(5).
+constexpr std::array kCleanExitSignals = {SIGHUP, SIGINT, SIGTERM, SIGPIPE};
 const ServiceEnd kRequestedRestart{"the agent restarted the service", 0, true, true};
 
 // Linux takes ephemeral ports from 32768..60999 by default, and operators rarely configure ports
@@ -227,6 +229,7 @@ class Supervisor {
     }
     const ServiceProcesses& processes = run_->get_processes();
     if (!processes.has_listened()) return handle_end(run_->get_main_end());
+    link_.report_stop("the unit's main process was killed");
     processes.forward_signal({SIGKILL});
     // systemd might leave it running beside the next instance.
     if (get_unit_kill_mode() != "control-group") signal_process(processes.get_server_id(), SIGKILL);
@@ -242,6 +245,7 @@ class Supervisor {
     if (is_released_) return;
     if (can_release_processes()) {
       const ServiceEnd end = select_unit_end(run_->get_main_end());
+      if (!run_->get_processes().has_listener()) link_.report_stop(end.reason);
       release_processes();
       return proxy_.request_exit(end.exit_status, end.signal_number);
     }
@@ -253,7 +257,9 @@ class Supervisor {
     }
     if (processes.needs_termination()) {
       if (must_wait_for_stop_command()) return run_->postpone_termination(kStopCommandPollInterval);
-      const bool was_killed = processes.get_main_end().value().event.kind == TaskEventKind::Killed;
+      const TaskEvent& event = processes.get_main_end().value().event;
+      const bool was_killed = event.kind == TaskEventKind::Killed &&
+                              std::ranges::count(kCleanExitSignals, event.value) == 0;
       if ((processes.is_ending_by_crash() || was_killed) && has_service_manager() &&
           get_unit_kill_mode() == "mixed")
         return run_->abandon_processes();
@@ -270,7 +276,10 @@ class Supervisor {
     // A server that has closed its listener may be in a stop procedure of its own.
     const bool has_server = processes.get_server_id() != 0;
     // ExecStop= is invisible here, and the unit may allow it far more than stop_timeout.
-    if (notifications_.has_announced_stop() || (has_server && has_service_manager())) return;
+    // Nor is there a limit on the time in which a main process replaces its server.
+    const bool is_running =
+        has_server || (processes.get_main_id() != 0 && !processes.has_server_crashed());
+    if (notifications_.has_announced_stop() || (is_running && has_service_manager())) return;
     if (get_current_time() - *outage_time <
         (has_server ? settings_->stop_timeout : kMaxServerAbsence))
       return;
@@ -474,6 +483,7 @@ class Supervisor {
                  build_flag_, [this](const ServiceEvent& event) { report_run_event(event); });
     if (launch.translates_packet_info) run_->translate_packet_info();
     if (has_service_manager()) run_->get_processes().enable_timer_waits();
+    if (!is_isolated_) run_->get_processes().set_pid_file(get_unit_pid_file());
     run_->expect_sockets(previous_socket_counts_);
     run_->set_filters(filter_update_);
     return {};

@@ -1,20 +1,44 @@
 #include "platform/shared_flag.h"
 
 #include <fcntl.h>
+#include <linux/futex.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include "platform/linux/io/open_file.h"
 
 namespace tocsin {
 namespace {
 
-constexpr std::size_t kFlagBytes = 1;
+constexpr std::size_t kFlagBytes = sizeof(std::uint32_t);
 // F_SEAL_FUTURE_WRITE leaves the creator's mapping writable.
 constexpr int kSeals = F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_FUTURE_WRITE | F_SEAL_SEAL;
 
+// See set_robust_list(2).
+robust_list_head exit_list_head;
+robust_list exit_list_entry{&exit_list_head.list};
+std::atomic<const SharedFlag*> exit_flag = nullptr;
+
 }  // namespace
 
-SharedFlag::~SharedFlag() { munmap(value_, kFlagBytes); }
+SharedFlag::~SharedFlag() {
+  if (exit_flag == this) {
+    exit_flag = nullptr;
+    exit_list_head.list.next = &exit_list_head.list;
+  }
+  munmap(value_, kFlagBytes);
+}
+
+// The kernel replaces the thread's ID in a robust futex with FUTEX_OWNER_DIED.
+void SharedFlag::set_until_exit() {
+  exit_flag = this;
+  exit_list_head.list.next = &exit_list_entry;
+  exit_list_head.futex_offset =
+      reinterpret_cast<std::intptr_t>(value_) - reinterpret_cast<std::intptr_t>(&exit_list_entry);
+  syscall(SYS_set_robust_list, &exit_list_head, sizeof(exit_list_head));
+  value_->store(getpid());
+}
 
 Result<std::shared_ptr<SharedFlag>> SharedFlag::map_file(FileDescriptor descriptor,
                                                          int protection) {
@@ -26,7 +50,7 @@ Result<std::shared_ptr<SharedFlag>> SharedFlag::map_file(FileDescriptor descript
 Result<std::shared_ptr<SharedFlag>> SharedFlag::create() {
   FileDescriptor file(memfd_create("tocsin-flag", MFD_CLOEXEC | MFD_ALLOW_SEALING));
   if (!file.is_valid()) return make_system_error("cannot create a shared flag");
-  TOCSIN_RETURN_IF_ERROR(write_all(file.get(), "\1"));
+  TOCSIN_RETURN_IF_ERROR(write_all(file.get(), ByteView("\1\0\0\0", kFlagBytes)));
   TOCSIN_ASSIGN_OR_RETURN(flag, map_file(std::move(file), PROT_READ | PROT_WRITE));
   if (fcntl(flag->descriptor_->get(), F_ADD_SEALS, kSeals) != 0)
     return make_system_error("cannot seal a shared flag");
@@ -34,11 +58,11 @@ Result<std::shared_ptr<SharedFlag>> SharedFlag::create() {
 }
 
 Result<std::shared_ptr<const SharedFlag>> SharedFlag::open(FileDescriptor descriptor) {
+  // An older supervisor's file has one byte; the rest of its page reads as 0.
   const int seals = fcntl(descriptor.get(), F_GET_SEALS);
   if (seals < 0 || (seals & kSeals) != kSeals ||
-      read_file_metadata(descriptor.get()).size_bytes != kFlagBytes) {
-    return make_error("descriptor={} is not a sealed file of size_bytes={}", descriptor.get(),
-                      kFlagBytes);
+      read_file_metadata(descriptor.get()).size_bytes == 0) {
+    return make_error("descriptor={} is an empty or unsealed file", descriptor.get());
   }
   return open_trusted(std::move(descriptor));
 }

@@ -1,0 +1,146 @@
+"""The stop and reload procedures of an adopted unit work as they do without Tocsin."""
+
+import os
+
+import pytest
+
+from harness.cluster import wait_until
+from tests.system.systemd_host import create_systemd_host
+from tests.system.test_unit_writes import (
+    REQUEST_SCRIPT,
+    SHUTDOWN_SOURCE,
+    adopt_store,
+    read_state_file,
+    send_request,
+)
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="the units run as several users")
+
+# The kernel applies sa_mask at the delivery of SIGINT, so a later SIGTERM cannot end the save.
+MASKING_SOURCE = """
+open("/etc/store.conf").close()
+libc = ctypes.CDLL(None)
+libc.fopen.restype = ctypes.c_void_p
+file = ctypes.c_void_p(libc.fopen(b"records", b"a"))
+action = (ctypes.c_long * 19)(ctypes.cast(libc.exit, ctypes.c_void_p).value, 1 << 14)
+libc.sigaction(signal.SIGINT, action, None)
+serve_clients(lambda record: libc.fputs(record, file))
+"""
+TWO_PORT_SOURCE = """
+import select
+listeners = [socket.create_server(("127.0.0.1", port)) for port in (7000, 7001)]
+while True:
+    with select.select(listeners, [], [])[0][0].accept()[0] as client:
+        if (record := client.recv(64)) == b"drain":
+            listeners.pop(0).close()
+        elif record == b"resume":
+            listeners.insert(0, socket.create_server(("127.0.0.1", 7000)))
+        client.sendall(b"%d" % main_pid)
+"""
+SLOW_WORKER_SOURCE = """
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGHUP])
+for delay_seconds in (0, 7):
+    if (worker_pid := os.fork()) == 0:
+        time.sleep(delay_seconds)
+        serve_clients(records.append)
+    signal.sigwait([signal.SIGHUP])
+    os.kill(worker_pid, signal.SIGTERM)
+    os.wait()
+    pathlib.Path("reloaded").write_text("yes")
+"""
+DAEMON_SOURCE = """
+signal.signal(signal.SIGHUP, lambda *_: pathlib.Path("reloaded").write_text("yes"))
+listener = socket.create_server(("127.0.0.1", 7000))
+pathlib.Path("store.pid").write_text(str(main_pid))
+serve_clients(records.append, listener)
+"""
+DAEMON_SCRIPT = "(python3 /opt/server.py; echo ended) & until [ -s store.pid ]; do sleep 0.1; done"
+RELOAD_SETTING = "ExecReload=/bin/kill -HUP $MAINPID\n"
+
+
+@pytest.fixture
+def host(package_path, tmp_path):
+    with create_systemd_host(package_path, tmp_path) as systemd_host:
+        systemd_host.write_file("/opt/request.sh", REQUEST_SCRIPT)
+        yield systemd_host
+
+
+def test_sigterm_does_not_overtake_a_stop_signal_after_an_edit(host):
+    host.write_file("/etc/store.conf", "old")
+    command = "ExecStart=\nExecStart=/usr/bin/python3 /opt/server.py /etc/store.conf\n"
+    adopt_store(host, MASKING_SOURCE, f"{command}ExecStop=/bin/kill -INT $MAINPID")
+    host.write_file("/etc/store.conf", "edited")
+    host.run_shell("systemctl stop store")
+    assert read_state_file(host) == "parcel"
+
+
+def test_second_port_serves_while_the_first_is_closed(host):
+    host.write_file("/opt/control.sh", REQUEST_SCRIPT.replace("7000", "7001"))
+    main_pid = adopt_store(host, TWO_PORT_SOURCE)
+    host.run_shell("bash /opt/control.sh drain")
+    wait_until(lambda: not host.get_service_status()["serving"])
+    assert host.run_shell("timeout 20 bash /opt/control.sh resume", check=False).stdout == main_pid
+    assert send_request(host, "ping") == main_pid
+    host.wait_until_serving()
+
+
+def test_main_process_may_replace_its_server_slowly(host):
+    main_pid = adopt_store(host, SLOW_WORKER_SOURCE, RELOAD_SETTING)
+    host.run_shell("systemctl reload store")
+    wait_until(lambda: read_state_file(host, "reloaded"))
+    assert wait_until(lambda: send_request(host, "ping")) == main_pid
+
+
+def test_reload_reaches_the_process_of_the_pid_file(host):
+    host.write_file("/opt/start.sh", DAEMON_SCRIPT)
+    settings = f"{RELOAD_SETTING}Type=forking\nPIDFile=/var/lib/store/store.pid\n"
+    main_pid = adopt_store(host, DAEMON_SOURCE, f"{settings}ExecStart=\nExecStart=sh /opt/start.sh")
+    host.run_shell("systemctl reload store")
+    wait_until(lambda: read_state_file(host, "reloaded") or not send_request(host, "ping"))
+    assert send_request(host, "ping") == main_pid
+
+
+def test_stop_command_reaches_the_service_during_the_undo_of_an_invalid_table(host):
+    adopt_store(host, SHUTDOWN_SOURCE, "ExecStop=/bin/bash /opt/request.sh shutdown")
+    host.run_shell("""sed -i 's/^mode = "observe"/mode = "enforcing"/' /etc/tocsin/tocsin.toml""")
+    host.run("service", "adopt", "store", "--undo")
+    assert read_state_file(host) == "parcel"
+
+
+@pytest.mark.parametrize("timeout, expected_seconds", [("3725", 3725), ("infinity", 86400)])
+def test_adoption_keeps_a_long_stop_timeout(host, timeout, expected_seconds):
+    adopt_store(host, SHUTDOWN_SOURCE, f"TimeoutStopSec={timeout}")
+    assert f'stop_timeout = "{expected_seconds}s"' in host.config_path.read_text()
+
+
+def test_restart_of_a_stopped_unit_fails(host):
+    adopt_store(host, SHUTDOWN_SOURCE)
+    host.run_shell("systemctl stop store")
+    wait_until(lambda: "supervisor was lost" in host.get_service_status()["stop_reason"])
+    assert "start its unit" in host.run("service", "restart", "store", check=False).stderr
+
+
+@pytest.mark.parametrize(
+    "commands",
+    [
+        "systemctl stop store",
+        "systemctl stop tocsin; systemctl stop store",
+        "systemctl stop tocsin; kill -9 $(systemctl show -P MainPID store)",
+        "systemctl stop tocsin; systemctl kill -s KILL store",
+    ],
+    ids=["stop", "stop-without-agent", "main-kill-without-agent", "unit-kill-without-agent"],
+)
+def test_guard_forwards_nothing_to_a_later_owner_of_the_private_port(host, commands):
+    adopt_store(host, SHUTDOWN_SOURCE, "Restart=no")
+    setting = 'exempt_networks = ["127.0.0.0/8"]'
+    host.run_shell(f"""sed -i '/^name = "store"/a {setting}' /etc/tocsin/tocsin.toml""")
+    host.run("config", "reload")
+    wait_until(lambda: send_request(host, "ping"))
+    port = host.get_service_status()["backend"].rpartition(":")[2]
+    host.run_shell(commands, check=False)
+    script = "systemctl show -P ActiveState store"
+    wait_until(lambda: host.run_shell(script).stdout.strip() in ("inactive", "failed"))
+    host.run_shell(f"sed s/7000/{port}/ /opt/server.py >/opt/other.py")
+    host.run_shell("systemd-run --uid=nobody python3 /opt/other.py")
+    wait_until(lambda: f":{port} " in host.run_shell("ss -Hltn").stdout)
+    assert host.run_shell("timeout 3 bash /opt/request.sh ping", check=False).stdout == ""
