@@ -31,12 +31,16 @@ class SharedFlag {
   // SIGKILL. The caller must be the main thread, and use no robust mutex or other such flag.
   void set_until_exit();
   void clear() { value_->store(0); }
+  // Clears the flag as the kernel does after set_until_exit.
+  void mark_owner_ended() { value_->store(kOwnerEndedBit); }
+  [[nodiscard]] bool has_owner_ended() const { return (value_->load() & kOwnerEndedBit) != 0; }
   [[nodiscard]] const std::shared_ptr<const FileDescriptor>& get_descriptor() const {
     return descriptor_;
   }
 
  private:
-  static constexpr std::uint32_t kValueMask = 0x3fffffff;  // FUTEX_TID_MASK.
+  static constexpr std::uint32_t kValueMask = 0x3fffffff;      // FUTEX_TID_MASK.
+  static constexpr std::uint32_t kOwnerEndedBit = 0x40000000;  // FUTEX_OWNER_DIED.
 
   SharedFlag(FileDescriptor descriptor, void* mapping)
       : descriptor_(std::make_shared<FileDescriptor>(std::move(descriptor))),

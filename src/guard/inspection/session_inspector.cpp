@@ -82,7 +82,7 @@ Admission SessionInspector::get_admission(TimePoint current_time) const {
 
 bool SessionInspector::must_hold(Admission admission) const {
   return (admission == Admission::Hold && context_.settings.mode == GuardMode::Enforce) ||
-         (is_datagram() && !context_.backend);
+         (is_datagram() && !context_.has_backend());
 }
 
 void SessionInspector::split_frames(ByteView input) {

@@ -25,6 +25,11 @@ struct InspectionContext {
   // Changes with the build and when the gate reopens. A screening that began before approves
   // nothing.
   std::uint64_t screening_generation = 0;
+
+  // Any user can bind a private port once its supervisor has ended, and the agent may be absent.
+  [[nodiscard]] bool has_backend() const {
+    return backend && !(gate.build_flag && gate.build_flag->has_owner_ended());
+  }
 };
 
 // Decides which input of one client reaches the service. No I/O; not thread-safe.

@@ -14,7 +14,9 @@ class BuildFlag {
   BuildFlag(const BuildFlag&) = delete;
   BuildFlag& operator=(const BuildFlag&) = delete;
   // The next supervisor may start another build on the same port.
-  ~BuildFlag() { clear(); }
+  ~BuildFlag() {
+    if (flag_) flag_->mark_owner_ended();
+  }
 
   void clear() {
     if (flag_) std::exchange(flag_, nullptr)->clear();
