@@ -5,6 +5,9 @@
 - **Cause.** The run ended at once if all survivors ignored SIGTERM.
 - **Fix.** They are waited for like the others, until `StallDetector` finds that none has run for 10 s or has a
   connection. Cost: an idle job that ignores SIGTERM delays the restart by 10 s, and a busy one by `stop_timeout`.
-- **Open.** Such a writer is still killed if it sleeps for 10 s on end, since an idle job must not delay the restart.
-  `test_writer_that_ignores_sigterm_saves_after_a_long_sleep` is an expected failure.
+- **Second fix.** In a unit, a process that waits for a timer gets `stop_timeout`, as systemd would wait for it too
+  (`test_writer_that_ignores_sigterm_saves_after_a_long_sleep`). Cost: a sleeping job delays the restart by that time.
+- **Open.** Outside a unit such a writer is killed after 10 s of sleep. It is in the same state as the `sleep 600` of
+  `test_job_that_ignores_sigterm_does_not_delay_the_restart_after_a_crash`, which must be killed.
+  `test_sleeping_job_that_ignores_sigterm_saves_after_a_crash` is an expected failure.
 - **Test.** `test_writer_that_ignores_sigterm_drains_its_pipe_after_a_crash`.

@@ -8,5 +8,9 @@
   requires equal owners (socket(7)); the reservation's owner follows the service's socket.
 - **Regression.** memcached's unit lacks `CAP_CHOWN`, so its bind failed (`tests/system/test_daemons.py`). Such a
   supervisor now makes the reservation again as the service's user, once.
+- **Second fix.** Without an agent, the guard forwarded clients to the next owner of an ended supervisor's port. The
+  build flag now records that end, as a robust futex even after SIGKILL, and the guard then connects nobody, in any mode
+  (`test_guard_forwards_nothing_to_a_later_owner_of_the_private_port`). This misses a supervisor whose build changed
+  during the agent's absence, in observe mode.
 - **Open.** Nothing holds a fixed `backend` port while no supervisor runs. The service's bind then fails.
 - **Test.** `tests/system/test_local_access.py`: `test_other_user_cannot_bind_the_private_port`.

@@ -1,18 +1,11 @@
 # User job delays ssh restart
 
-Found by an independent model tester at fde8cb0.
-
-With the openssh example, one user's background script with a clean-up trap makes `systemctl restart
-ssh` a 94 s outage (under 2 s without Tocsin).
-
-Cause: src/supervisor/linux/supervisor.cpp:154: after SIGTERM the supervisor waits for every process
-without a limit, also when the main process has ended and KillMode=process would not wait.
-service_processes.cpp:161 does not signal the script's child.
-
-In 0.4.0: Yes.
-
-Open. An attempt gave other users' processes in other sessions SIGKILL after 3 s. It was undone
-because it lost data (bug-stop-kills-worker-of-other-user.md). Leaving the job running, as systemd
-would, is not possible either: its seccomp filter needs the supervisor as its tracer.
-
-Test: `test_job_of_another_user_does_not_delay_a_stop` is expected to fail.
+- **Found by** an independent model tester at fde8cb0. Version 0.4.0 has it too.
+- **Symptom.** One user's background script made `systemctl restart ssh` a 94 s outage.
+- **Cause.** The supervisor was `$MAINPID`, and had to wait for every process that it traces. Killing them [lost
+  data](bug-stop-kills-worker-of-other-user.md).
+- **Fix.** [The proxy](bug-supervisor-preempts-stop-script.md) ends, and the old supervisor stays for as long as the
+  job. The agent replaces it with the new one, whereupon it resets its processes' guarded connections, since it gets no
+  more filters. Without `TOCSIN_KILL_MODE=process`, only jobs that ignore SIGTERM are left, after 3 s.
+- **Test.** `test_job_of_another_user_does_not_delay_a_stop`,
+  `test_process_kill_mode_leaves_a_job_running_through_a_restart`.

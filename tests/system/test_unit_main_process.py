@@ -68,7 +68,11 @@ def remove_kill_mode_variable(host):
 @pytest.mark.parametrize("states_kill_mode", [True, False])
 @pytest.mark.parametrize(
     "commands",
-    ["kill $MAINPID", "kill $main_pid; wait_for_exit $main_pid; kill -9 $MAINPID", "kill -9 $MAINPID"],
+    [
+        "kill $MAINPID",
+        "kill $main_pid; wait_for_exit $main_pid; kill -9 $MAINPID",
+        "kill -9 $MAINPID",
+    ],
     ids=["terminate", "escalate", "kill"],
 )
 def test_writer_outlives_the_main_process_of_the_unit(host, commands, states_kill_mode):

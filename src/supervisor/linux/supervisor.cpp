@@ -56,11 +56,7 @@ class Supervisor {
       : link_(std::move(link)), exec_command_(std::move(exec_command)) {}
 
   Result<int> run_event_loop() {
-    // The end of a run waits for all children, so inherited ones must stay with a proxy.
-    if (is_main_process() || (!is_spawned() && waitpid(-1, nullptr, WNOHANG) >= 0)) {
-      TOCSIN_RETURN_IF_ERROR(proxy_.fork_supervisor(signals_.get_descriptor()));
-      if (!is_main_process()) set_parent_death_signal();
-    }
+    TOCSIN_RETURN_IF_ERROR(start_proxy());
     adopt_orphans();
     if (!is_spawned()) {
       print_diagnostic("tocsin exec: the service starts once the agent answers at socket=" +
@@ -107,6 +103,14 @@ class Supervisor {
   }
 
   [[nodiscard]] bool is_main_process() const { return !is_spawned() && is_unit_main_process(); }
+
+  // The end of a run waits for all children, so inherited ones need a proxy outside a unit too.
+  Result<> start_proxy() {
+    if (is_spawned() || (!is_main_process() && waitpid(-1, nullptr, WNOHANG) < 0)) return {};
+    TOCSIN_RETURN_IF_ERROR(proxy_.fork_supervisor(signals_.get_descriptor()));
+    if (!is_main_process()) set_parent_death_signal();
+    return {};
+  }
 
   [[nodiscard]] bool is_waiting_for_predecessor() const {
     return settings_->has_stopping_predecessor && launch_time_ == TimePoint();
@@ -222,6 +226,7 @@ class Supervisor {
 
   // SIGKILL for $MAINPID is meant for the main process alone.
   void handle_proxy_loss() {
+    const bool was_terminating = run_ && run_->get_processes().is_terminating();
     release_processes();
     if (!run_) {
       result_ = 0;
@@ -231,8 +236,9 @@ class Supervisor {
     if (!processes.has_listened()) return handle_end(run_->get_main_end());
     link_.report_stop("the unit's main process was killed");
     processes.forward_signal({SIGKILL});
-    // systemd might leave it running beside the next instance.
-    if (get_unit_kill_mode() != "control-group") signal_process(processes.get_server_id(), SIGKILL);
+    // systemd might leave a wrapper's server running beside the next instance.
+    if (get_unit_kill_mode() == "control-group") return;
+    signal_process(processes.get_server_id(), was_terminating ? SIGKILL : SIGTERM);
   }
 
   void handle_agent_loss() {
@@ -270,6 +276,11 @@ class Supervisor {
       }
       return stop_service();
     }
+    restart_after_outage();
+  }
+
+  void restart_after_outage() {
+    const ServiceProcesses& processes = run_->get_processes();
     const std::optional<TimePoint> outage_time = processes.get_outage_time();
     if (!outage_time && !processes.get_main_end()) stop_command_deadline_.reset();
     if (!outage_time || processes.is_terminating() || !processes.has_listened()) return;
