@@ -113,11 +113,13 @@ def test_adoption_keeps_a_long_stop_timeout(host, timeout, expected_seconds):
     assert f'stop_timeout = "{expected_seconds}s"' in host.config_path.read_text()
 
 
-def test_restart_of_a_stopped_unit_fails(host):
-    adopt_store(host, SHUTDOWN_SOURCE)
+def test_wrapper_may_withhold_sigterm_from_its_saving_server(host):
+    host.write_file("/opt/start.sh", "trap : TERM; python3 /opt/server.py; exit")
+    host.write_file("/opt/stop.sh", "printf shutdown >/dev/tcp/127.0.0.1/7000")
+    settings = "KillMode=mixed\nExecStart=\nExecStart=sh /opt/start.sh\nExecStop=bash /opt/stop.sh"
+    adopt_store(host, SHUTDOWN_SOURCE.replace("save_and_exit(0)", "save_and_exit(4)"), settings)
     host.run_shell("systemctl stop store")
-    wait_until(lambda: "supervisor was lost" in host.get_service_status()["stop_reason"])
-    assert "start its unit" in host.run("service", "restart", "store", check=False).stderr
+    assert read_state_file(host) == "parcel"
 
 
 @pytest.mark.parametrize(

@@ -310,6 +310,7 @@ bool ServiceProcesses::is_termination_ignored() const {
 
 void ServiceProcesses::request_termination() {
   if (std::exchange(is_terminating_, true)) return;
+  is_termination_requested_ = true;
   if (main_end_) stop_signal_ = get_unit_kill_signal();
   if (!is_ending_by_crash_ && stop_signal_ == SIGTERM) return terminate_root_processes();
   // As systemd does after a crash, and without the delay of one generation after another.
@@ -363,6 +364,8 @@ int ServiceProcesses::find_server_branch(int process_id) const {
 
 void ServiceProcesses::follow_wrapper(int task_id) {
   if (!is_terminating_ || is_signalled_ || find_server_branch(task_id) == 0) return;
+  // In a unit's own stop, the wrapper may be withholding the signal on purpose.
+  if (is_unit_main_process() && !is_termination_requested_) return;
   followed_wrapper_id_ = task_id;
 }
 

@@ -151,6 +151,7 @@ class ServiceProcesses {
   TimePoint termination_time_;          // With main_end_.
   bool is_terminating_ = false;
   bool is_termination_deferred_ = false;
+  bool is_termination_requested_ = false;
   bool is_released_ = false;
   bool is_signalled_ = false;
   bool has_checked_unsignalled_server_ = false;
