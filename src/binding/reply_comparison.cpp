@@ -140,6 +140,7 @@ std::vector<ValuePair> find_binary_values(ByteView live, ByteView replica) {
       live_size == replica_size ? live_size : std::min({live_size, replica_size, kMaxAlignedBytes});
   add_differing_runs(live, replica, {previous.live.end, previous.live.end + size},
                      previous.replica.end, values);
+  for (ValuePair& value : values) value.is_uncertain = !value.is_text && live_size != replica_size;
   return values;
 }
 

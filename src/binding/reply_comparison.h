@@ -13,6 +13,9 @@ struct ValuePair {
   ByteRange replica;
   bool is_text = true;
   std::uint16_t label_hash = 0;  // Equal for the values that have one role in a protocol.
+  // The two only have the same offset in replies of different shapes, such as a result and an
+  // error.
+  bool is_uncertain = false;
 };
 
 // Returns at most 64 values, from the first kMaxSearchedReplyBytes.

@@ -30,12 +30,21 @@ bool is_common_number(ByteView value) {
              : std::ssize(value) - std::ranges::count(value, '\0') <= 1;
 }
 
+// Two tokens of one kind have the same alphabet, so this is a word of the protocol or of the data.
+bool is_misaligned_word(ByteView request, const ValueMatch& match) {
+  const auto is_name_byte = [](char byte) {
+    return (is_word_byte(byte) && !is_digit(byte)) || byte == '_' || byte == ' ';
+  };
+  return match.is_uncertain && std::ranges::all_of(match.range.slice(request), is_name_byte) &&
+         match.replica_value.find('\0') != Bytes::npos;
+}
+
 // Returns 0 for a value that is certainly a token.
 GuessSet get_guess(ByteView request, const ValueMatch& match) {
   const ByteView value = match.range.slice(request);
   const bool is_short_number = is_decimal(value) && is_decimal(match.replica_value) &&
                                value.size() <= kMaxQuantityDigitCount;
-  return match.is_ambiguous || is_short_number
+  return match.is_ambiguous || match.is_uncertain || is_short_number
              ? GuessSet{1} << hash_position(request, match.range.begin) % 62
              : 0;
 }
@@ -147,7 +156,10 @@ std::optional<Bytes> Translator::translate_request(const Scope& scope, ByteView 
   if (guesses == nullptr) guesses = &default_guesses;
   std::vector<Substitution> substitutions;
   std::vector<Trial> trials;
-  for (ValueMatch& match : index_.find_matches(scope, request)) {
+  std::vector<ValueMatch> matches = index_.find_matches(scope, request);
+  std::erase_if(matches,
+                [&](const ValueMatch& match) { return is_misaligned_word(request, match); });
+  for (ValueMatch& match : matches) {
     const GuessSet guess = get_guess(request, match);
     if ((guess & guesses->literal) != 0) continue;
     if (match.is_ambiguous) {

@@ -218,7 +218,8 @@ void ValueIndex::add_value(const Scope& scope, ByteView live_reply, ByteView rep
   ValueMatch source{.source_index = source_index,
                     .source_range = replica,
                     .shape = {is_binary && live.begin == replica.begin,
-                              is_binary && max_context_bytes > 0 && live.size() == replica.size()}};
+                              is_binary && max_context_bytes > 0 && live.size() == replica.size()},
+                    .is_uncertain = value.is_uncertain};
   add_pattern(scope,
               {.live = Bytes(live.slice(live_reply)),
                .replica = Bytes(replica.slice(replica_reply)),

@@ -30,6 +30,7 @@ struct ValueMatch {
   ValueShape shape;
   ValueTransform transform = ValueTransform::Identity;
   bool has_only_json_escapes = false;  // For ValueTransform::Unescape.
+  bool is_uncertain = false;           // As in ValuePair.
 };
 
 // The values that the live service has chosen, each with the one that a replica chose instead, in
