@@ -188,6 +188,22 @@ TEST_F(ScreeningProofTest, blocks_a_hit_after_a_short_handle_that_the_exploit_do
   EXPECT_EQ(get_status().counters.blocked_count, 1);
 }
 
+TEST_F(ScreeningProofTest, limits_the_literal_runs_of_a_clean_long_session) {
+  constexpr int kRequestCount = 300;
+  const auto literal_run_count = std::make_shared<std::atomic<int>>(0);
+  replica_model_ = [literal_run_count](const ReplicaRun& run) {
+    screening_wire::Result result = run_marker_replica(run);
+    result.set_applied_guesses(run.has_changed_guess ? 0 : 1);
+    if (run.has_changed_guess) ++*literal_run_count;
+    return result;
+  };
+  add_filter();
+  TestConnection connection = open_connection();
+  for (int count = 0; count < kRequestCount; ++count) connection.exchange_messages("USE 123");
+  EXPECT_GT(*literal_run_count, 32);
+  EXPECT_LT(*literal_run_count, kRequestCount / 2);
+}
+
 TEST_F(ScreeningProofTest, holds_a_partial_request_that_would_hit_until_its_rest_arrives) {
   replica_model_ = run_line_replica;
   add_filter();

@@ -244,6 +244,7 @@ class ScreeningPipeline {
   TokenBucket<256, 200> classification_budget_;  // For input that has not failed.
   TokenBucket<8, 20> sample_budget_;             // For input that exceeds_waiting_risk on arrival.
   TokenBucket<1, 1000> replacement_budget_;
+  TokenBucket<32, 1000> literal_budget_;  // For input that an overload would let skip.
   // The replica drops sessions when its workers are all busy. More of that is an overload.
   TokenBucket<64, 10> eviction_budget_;
   double divergent_share_ = 0;  // Of recent exchanges.

@@ -118,6 +118,14 @@ bool ScreeningPipeline::start_literal_run(ScreeningJob& job) {
   if (guesses == 0) return false;
   const bool has_history = job.has_short_history() || job.is_probable_exploit() ||
                            has_missed_exploit_ || classify_client(job) != ClientClass::Clean;
+  // A few connections that repeat a number in each request are too short a backlog for an overload.
+  if (const TimePoint current_time = get_current_time();
+      !has_history && !is_released(*job.session, current_time) &&
+      skip_policy_.allows_optional_skipping(get_skip_class(job.entry.client, current_time),
+                                            job.input.is_cut_off, current_time) &&
+      !is_unusual(job.features, ClientClass::Clean) &&
+      !literal_budget_.try_take_tokens(current_time))
+    return false;
   enter_stage(job, ScreeningStage::Literal,
               {.has_history = has_history, .literal_guesses = guesses});
   return true;

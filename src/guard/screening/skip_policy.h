@@ -56,6 +56,8 @@ class SkipPolicy {
   [[nodiscard]] bool may_pass_unscreened(ClientClass client_class) const {
     return protection.is_covered && client_class != ClientClass::Attacker;
   }
+  [[nodiscard]] bool allows_optional_skipping(ClientClass client_class, bool is_cut_off,
+                                              TimePoint current_time) const;
   // For new input, whatever its content.
   [[nodiscard]] bool should_skip_all_input(ClientClass client_class, bool is_cut_off,
                                            TimePoint current_time) const;
@@ -94,8 +96,6 @@ class SkipPolicy {
   };
 
   [[nodiscard]] bool allows_skipping(bool is_cut_off, TimePoint current_time) const;
-  [[nodiscard]] bool allows_optional_skipping(ClientClass client_class, bool is_cut_off,
-                                              TimePoint current_time) const;
 
   const GuardServiceSettings& settings_;
   ClassState clean_clients_;
