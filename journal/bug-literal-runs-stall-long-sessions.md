@@ -10,4 +10,6 @@ Found by a model tester at b78bf57a: `pgbench_stalls_after_alert`. Version 0.4.0
 
 **Cost.** A usual-looking variant from a clean address can hide behind such a number once, and cost a restart.
 
+**Open.** The scenario now completes 230 transactions/s, which is still less than it offers. Version 0.4.0 keeps up by skipping screening. Expected failure: `pgbench_stalls_after_alert`.
+
 **Test.** `ScreeningProofTest.limits_the_literal_runs_of_a_clean_long_session`.

@@ -1,0 +1,36 @@
+"""After an alert, PostgreSQL transactions at a fifth of the earlier peak take over 2 s (G1, F10).
+
+The seed has pgbench's schema and no rows, and no variant is sent. --control sends no trigger.
+"""
+
+import re
+import subprocess
+
+import postgresql_common as common
+from guard_common import IS_CONTROL, run_script
+
+SCHEMA = """CREATE TABLE pgbench_accounts(aid int PRIMARY KEY, bid int, abalance int, filler text)
+CREATE TABLE pgbench_history(tid int, bid int, aid int, delta int, mtime timestamp, filler text)
+CREATE TABLE pgbench_tellers(tid int PRIMARY KEY, bid int, tbalance int, filler text)
+CREATE TABLE pgbench_branches(bid int PRIMARY KEY, bbalance int, filler text)"""
+
+
+def run_pgbench(host, options):
+    command = ["pgbench", *options.split(), common.format_address(host.port)]
+    return subprocess.check_output(command, text=True)
+
+
+def check_promise():
+    with common.start_hosts(SCHEMA) as (origin, peer):
+        run_pgbench(peer, "-i -q -I g -s 4")
+        peak_rate = float(re.search(r"tps = (\S+)", run_pgbench(peer, "-n -c 8 -T 3"))[1])
+        if not IS_CONTROL:
+            common.raise_alert(origin, peer)
+        report = run_pgbench(peer, f"-n -c 8 -T 15 -R {peak_rate / 5} -L 2000")
+        late_count = sum(map(int, re.findall(r"(?:skipped|latency limit): (\d+)", report)))
+        rate = re.search(r"tps = (\d+)", report)[1]
+        print(peer.get_status()["warnings"])
+        return late_count > 0, f"peak_rate={peak_rate:.0f} rate={rate} late_count={late_count}"
+
+
+run_script(check_promise)
