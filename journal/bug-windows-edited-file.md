@@ -1,7 +1,10 @@
-# Open on Windows: editing a listed file ends screening
+# On Windows, editing a listed file ended screening
 
 - **Found by:** a model tester at 1a22977c.
-- **Symptom:** Until the service restarts, no new replica starts, so a variant costs a restart. Status warns of it.
-- **Cause:** Each screener reads the build's files again, and refuses a changed one.
-- **Fix:** None was attempted. The agent would have to keep a copy of each running build.
-- **Test:** `windows_edited_file_ends_screening` is an expected failure.
+- **Symptom:** Until the service restarted, no new replica started, so a variant cost a restart. Deleting the file or
+  replacing the program had the same effect.
+- **Cause:** Each screener and worker read the build's files again, and refused a changed one.
+- **Fix:** The agent keeps the content of the running build, and queues the files that have changed on disk for each new process.
+- **Cost:** The agent holds a copy of the build in memory.
+- **Open:** Changed files beyond 48 MiB in total still need a restart of the service.
+- **Test:** `test_changed_file_does_not_end_screening`.

@@ -1,7 +1,10 @@
-# Open on Windows: a worker that polls its queue hides an exploit
+# On Windows, a worker that polled its queue hid an exploit
 
 - **Found by:** a model tester at 1a22977c.
-- **Symptom:** An overflow that runs up to 100 ms after its reply usually gives no alert. Status warns of the crash.
-- **Cause:** The idle scan takes a timed wait for an endless one, so the replay ends before the worker's next turn.
-- **Fix:** None was attempted.
-- **Test:** `windows_polled_queue_hides_exploit` is an expected failure.
+- **Symptom:** An overflow that ran up to 100 ms after its reply usually gave no alert.
+- **Cause:** The idle scan took a timed wait for an endless one, so the replay ended before the worker's next turn.
+- **Fix:** Breakpoints record each thread's timeout while a replica starts. If one is at most 250 ms, a replay lasts for one
+  more interval after its last message. Screening waits likewise once a variant has passed it, as on Linux.
+- **Cost:** The interval and 50 ms, for each such replay or screened request.
+- **Open:** A longer interval, or a thread that begins to poll only after the start, is missed.
+- **Test:** `test_overflow_in_a_worker_that_polls_its_queue_is_proved`.

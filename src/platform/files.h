@@ -17,8 +17,8 @@ struct FileMetadata {
   std::uint64_t device = 0;
   std::uint64_t inode = 0;
   std::uint64_t size_bytes = 0;
-  std::int64_t change_time_ns = 0;  // Linux only.
-  unsigned mode = 0;                // Type and permission bits. Linux only.
+  std::int64_t change_time_ns = 0;
+  unsigned mode = 0;  // Type and permission bits. Linux only.
 
   [[nodiscard]] bool is_same_file(const FileMetadata& other) const {
     return device == other.device && inode == other.inode;

@@ -24,6 +24,8 @@ class OpaqueReplicaSpec {
   [[nodiscard]] bool is_equivalent(const OpaqueReplicaSpec& other) const;
   // Writes a few bytes only, so it does not block on an idle channel.
   [[nodiscard]] Result<> send_to_worker(int channel) const;
+  // The rest of the spec, which may be large. The caller queues it next on that channel.
+  [[nodiscard]] std::vector<Bytes> encode_remaining_messages() const;
 
   ReplicaSettings settings;
 

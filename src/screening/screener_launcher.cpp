@@ -69,6 +69,8 @@ Result<FileDescriptor> ScreenerLauncher::spawn_process(const OpaqueReplicaSpec& 
       [this, entry](const Error& /*reason*/) { processes_.erase(entry); }};
   (*entry)->channel = std::make_unique<MessageChannel>(io_context_, std::move(agent_sockets.first),
                                                        std::move(handlers), kMaxErrorBytes);
+  for (const Bytes& message : spec.encode_remaining_messages())
+    (*entry)->channel->send_message(message);
   (*entry)->channel->send_message(setup.SerializeAsString());
   return std::move(guard_sockets.first);
 }

@@ -23,6 +23,8 @@ Result<std::unique_ptr<WorkerProcess>> WorkerProcess::spawn(
   auto worker = std::make_unique<WorkerProcess>(
       io_context, std::make_unique<ChildProcess>(std::move(process)), std::move(sockets.first),
       options.job_timeout, handlers);
+  for (const Bytes& message : options.replica_spec.encode_remaining_messages())
+    worker->channel_.send_message(message);
 
   worker_protocol::Setup setup;
   setup.set_version(kWorkerProtocolVersion);

@@ -24,8 +24,8 @@ Result<OpaqueReplicaSpec> make_candidate_spec(const Config& config, const Servic
   for (const auto& entry : std::filesystem::directory_iterator(program.parent_path())) {
     if (entry.path() != program && _wcsicmp(entry.path().extension().c_str(), L".dll") != 0)
       continue;
-    TOCSIN_ASSIGN_OR_RETURN(content, read_file(entry.path(), kMaxCopiedFileBytes));
-    spec.code_files[entry.path().string()] = compute_sha256(content);
+    TOCSIN_ASSIGN_OR_RETURN(file, read_build_file(entry.path()));
+    spec.code_files[entry.path().string()] = std::move(file);
   }
   return spec;
 }

@@ -86,6 +86,10 @@ void LongLivedReplica::observe_background_tasks() {
 
 ScreenedSession::StepState ScreenedSession::check_step(bool is_only_connection) {
   ReplicaConnection& socket = step_->connection->socket;
+  // A polling thread may hold the input. One more round observes what it has done in its turn.
+  if (socket.has_polling_thread() && !step_->is_history && requests_.front().awaits_timers() &&
+      !std::exchange(step_->waits.has_polling_delay_elapsed, socket.has_polling_delay_elapsed()))
+    return StepState::Waiting;
   if (socket.is_settled()) return StepState::Complete;
   if (!socket.is_silent()) return StepState::Waiting;
   // The replica may read the input after the scan of its threads, so another round follows.

@@ -53,9 +53,8 @@ class ReplicaConnection : public ClientConnection {
   static constexpr std::size_t kMaxRetainedReplyBytes = 4096;
   static constexpr bool kSupportsReplyPorts = false;
 
-  ReplicaConnection(LongLivedReplica& replica, std::size_t /*listener_index*/,
-                    const TlsParameters& /*tls*/)
-      : ClientConnection(*replica.replica_, kMaxRetainedReplyBytes),
+  ReplicaConnection(LongLivedReplica& replica, std::size_t listener_index, const TlsParameters& tls)
+      : ClientConnection(*replica.replica_, listener_index, tls, kMaxRetainedReplyBytes),
         token_(replica.connection_token_) {}
 
   void complete_reply() { transfer_data(); }
@@ -67,8 +66,9 @@ class ReplicaConnection : public ClientConnection {
   std::shared_ptr<bool> token_;
 };
 
-// A step on Windows waits for silence, and not for particular timeouts.
-struct StepWaits {};
+struct StepWaits {
+  bool has_polling_delay_elapsed = false;  // At the previous check.
+};
 
 // Timeouts have a resolution of a millisecond.
 [[nodiscard]] inline Duration get_scan_interval(Duration /*quiet_time*/) {

@@ -56,9 +56,7 @@ ServiceRun::ServiceRun(const SupervisorSettings& settings, ReplicaSpec spec,
     : spec_(std::move(spec)),
       on_event_(std::move(on_event)),
       hooks_(debugger_.get_process(), debugger_.get_breakpoints(),
-             {spec_.protocol, spec_.fixed_port != 0 ? spec_.fixed_port : private_port, private_port,
-              /*is_live=*/true},
-             std::bind_front(&ServiceRun::handle_exec, this)),
+             plan_live_ports(spec_, private_port), std::bind_front(&ServiceRun::handle_exec, this)),
       enforcer_(debugger_, EnforcementMode::Live, read_configuration_texts(spec_),
                 [this](const ExecutionFilterHit& hit) {
                   is_ending_ |= hit.action == HitAction::EndedProcess;
@@ -150,8 +148,10 @@ void ServiceRun::handle_module(const LoadedModule& module) {
   enforcer_.handle_module(module);
   if (module.is_system_library || !loaded_paths_.insert(module.path).second) return;
   // The file of a requested library may have been replaced since the request.
-  const Digest digest = compute_sha256(module.image->get_file_content());
-  if (std::exchange(spec_.code_files[module.path], digest) != digest && is_ready_)
+  const ByteView content = module.image->get_file_content();
+  const BuildFile file{compute_sha256(content), std::make_shared<const Bytes>(content),
+                       read_file_metadata(Path(module.path))};
+  if (std::exchange(spec_.code_files[module.path], file) != file && is_ready_)
     on_event_(BuildChange{});
 }
 

@@ -18,6 +18,8 @@ Result<ReplayOutcome> ReplicaBackend::replay_script(const ReplayScript& script,
   if (probes.watch) replica->watch_slots(*probes.watch);
   Result<ReplayOutcome> outcome =
       run_replay(*replica, script, limits.cpu_limit, probes.conditions.is_client_remote);
+  if (outcome && probes.conditions.records_stub_requests)
+    outcome->stub_requests = replica->get_stubs().restart_recording({});
   images_.merge(replica->get_images());
   return outcome;
 }

@@ -5,6 +5,7 @@
 
 #include "common/endpoint.h"
 #include "common/session.h"
+#include "platform/available_data.h"
 #include "platform/file_descriptor.h"
 
 // Non-blocking IPv4 sockets for the private network of a replica. A socket stays in the network
@@ -19,8 +20,6 @@ namespace tocsin {
 
 [[nodiscard]] Result<> bind_to_ipv4(int socket, const Endpoint& endpoint);
 [[nodiscard]] Result<FileDescriptor> listen_on_ipv4(const Endpoint& endpoint);
-// Returns an invalid descriptor if no connection is pending.
-[[nodiscard]] FileDescriptor accept_pending_connection(int listener);
 
 // Closing a TCP client resets its connection, so the server's port is left without TIME_WAIT.
 [[nodiscard]] Result<FileDescriptor> create_replay_client(Protocol protocol);
@@ -29,18 +28,8 @@ namespace tocsin {
 // Resets a TCP connection. The socket can then connect again.
 [[nodiscard]] Result<> disconnect_socket(int socket);
 
-// Returns the number of bytes accepted, or std::nullopt if the connection has ended.
-std::optional<std::size_t> send_available(int socket, ByteView data);
 // Returns false if the handshake is not complete yet.
 [[nodiscard]] bool send_end_of_stream(int socket);
-
-struct AvailableData {
-  Bytes data;
-  bool is_end_of_stream = false;
-};
-// Reads what is queued, up to about 1 MiB, and acknowledges it at once so that Nagle's algorithm
-// holds nothing back at the peer.
-[[nodiscard]] AvailableData receive_available(int socket, Protocol protocol);
 
 // The kernel's view of the server end of a connection (sock_diag(7)).
 struct ServerSocketState {

@@ -12,6 +12,7 @@
 namespace tocsin {
 namespace {
 
+constexpr std::int64_t kUnixEpochTicks = 116444736000000000;  // Of 100 ns, since 1601.
 constexpr int kSharingAttemptCount = 100;
 constexpr Duration kSharingRetryDelay = std::chrono::milliseconds(20);
 
@@ -131,9 +132,15 @@ Result<> sync_file(const Path& path) {
 FileMetadata read_file_metadata(int descriptor) {
   BY_HANDLE_FILE_INFORMATION file{};
   if (!GetFileInformationByHandle(to_handle(descriptor), &file)) return {};
+  FILE_BASIC_INFO times{};
+  GetFileInformationByHandleEx(to_handle(descriptor), FileBasicInfo, &times, sizeof(times));
+  // FAT has no change time.
+  const std::int64_t change_ticks =
+      std::max({times.ChangeTime.QuadPart, times.LastWriteTime.QuadPart, kUnixEpochTicks});
   return {.device = file.dwVolumeSerialNumber,
           .inode = std::uint64_t{file.nFileIndexHigh} << 32 | file.nFileIndexLow,
-          .size_bytes = std::uint64_t{file.nFileSizeHigh} << 32 | file.nFileSizeLow};
+          .size_bytes = std::uint64_t{file.nFileSizeHigh} << 32 | file.nFileSizeLow,
+          .change_time_ns = (change_ticks - kUnixEpochTicks) * 100};
 }
 
 FileMetadata read_file_metadata(const Path& path) {

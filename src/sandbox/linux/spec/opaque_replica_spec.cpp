@@ -102,4 +102,7 @@ Result<> OpaqueReplicaSpec::send_to_worker(int channel) const {
   return send_replica_spec(channel, *this);
 }
 
+// NOLINTNEXTLINE(readability-convert-member-functions-to-static)
+std::vector<Bytes> OpaqueReplicaSpec::encode_remaining_messages() const { return {}; }
+
 }  // namespace tocsin

@@ -1,6 +1,5 @@
 #include "sandbox/linux/spec/tls_substitution.h"
 
-#include "common/text.h"
 #include "sandbox/linux/spec/spec_builder.h"
 
 namespace tocsin {
@@ -13,15 +12,6 @@ void replace_content(ReplicaFile& file, const Bytes& content) {
 }
 
 }  // namespace
-
-Bytes read_key_text(const Path& path) {
-  constexpr ByteView kEndOfHeader = "PRIVATE KEY-----";
-  const Bytes content = read_file(path, kMaxTlsFileBytes).value_or("");
-  const std::size_t header_offset = content.find(kEndOfHeader);
-  if (header_offset == Bytes::npos) return {};
-  const auto lines = split_words(content.substr(header_offset + kEndOfHeader.size()), " \r\n");
-  return lines.empty() ? Bytes() : lines.front();
-}
 
 ReplicaSpec substitute_tls_files(ReplicaSpec spec, std::set<Bytes>* known_keys) {
   if (!spec.settings.tls) return spec;

@@ -1,13 +1,9 @@
 #pragma once
 
-#include "platform/files.h"
+#include "sandbox/key_text.h"
 #include "sandbox/linux/spec/replica_spec.h"
 
 namespace tocsin {
-
-// Returns the first base64 line of the private key in a PEM file, or an empty string. It identifies
-// a copy whatever its line endings.
-[[nodiscard]] Bytes read_key_text(const Path& path);
 
 // Replaces the service's certificate and key, and each copied file that contains the key, with the
 // throwaway pair of spec.settings.tls. They are then no part of the build's identity, so hosts with

@@ -97,17 +97,26 @@ class AppContainer final : public Confinement {
     return launched;
   }
 
-  // Loopback connects only sockets of one package, and a socket keeps its creator's identity.
   Result<FileDescriptor> connect_socket(Protocol protocol, const SocketAddress& address) override {
+    return open_as_replica([&] { return start_connect(protocol, address); });
+  }
+
+  Result<FileDescriptor> open_tcp_listener(const SocketAddress& address) override {
+    return open_as_replica([&] { return open_listener(Protocol::Tcp, address); });
+  }
+
+ private:
+  // Loopback connects only sockets of one package, and a socket keeps its creator's identity.
+  Result<FileDescriptor> open_as_replica(
+      const std::function<Result<FileDescriptor>()>& create_socket) {
     if (!ImpersonateLoggedOnUser(to_handle(token_)))
       return make_win32_error("cannot impersonate a replica");
     const std::shared_ptr<void> impersonation(nullptr, [](void* /*unused*/) {
       if (!RevertToSelf()) std::abort();
     });
-    return start_connect(protocol, address);
+    return create_socket();
   }
 
- private:
   Result<> prepare_resources(const ConfinementPolicy& policy) {
     // The name repeats, so that the profiles of killed workers do not accumulate.
     profile_name_ = to_utf16(
@@ -115,7 +124,7 @@ class AppContainer final : public Confinement {
     TOCSIN_ASSIGN_OR_RETURN(package_sid, create_profile(profile_name_));
     package_sid_ = package_sid;
     TOCSIN_ASSIGN_OR_RETURN(filters,
-                            block_package_traffic(parse_sid(package_sid).get(), policy.port));
+                            block_package_traffic(parse_sid(package_sid).get(), policy.ports));
     resources_.push_back(std::move(filters));
     TOCSIN_RETURN_IF_ERROR(set_tree_security(policy.image_directory,
                                              make_shared_sddl(package_sid, /*is_writable=*/false)));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "platform/files.h"
 #include "platform/inet_socket.h"
@@ -10,9 +11,9 @@ namespace tocsin {
 
 // All that a confined process may use, apart from the system's libraries and settings.
 struct ConfinementPolicy {
-  Path image_directory;    // Readable. No other running replica has the same one.
-  Path work_directory;     // Writable.
-  std::uint16_t port = 0;  // On loopback, for connections from Confinement::connect_socket.
+  Path image_directory;           // Readable. No other running replica has the same one.
+  Path work_directory;            // Writable.
+  std::set<std::uint16_t> ports;  // On loopback, for the sockets that Confinement opens.
   std::uint64_t max_memory_bytes = 0;
 };
 
@@ -27,6 +28,8 @@ class Confinement {
   // Like start_connect, from inside the confinement.
   [[nodiscard]] virtual Result<FileDescriptor> connect_socket(Protocol protocol,
                                                               const SocketAddress& address) = 0;
+  // Opens a TCP listener that the process can reach.
+  [[nodiscard]] virtual Result<FileDescriptor> open_tcp_listener(const SocketAddress& address) = 0;
 };
 
 using ConfinementFactory = std::function<std::unique_ptr<Confinement>()>;

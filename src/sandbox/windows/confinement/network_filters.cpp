@@ -31,17 +31,22 @@ constexpr UINT32 kDynamicSessionFlag = 1;  // FWPM_SESSION_FLAG_DYNAMIC
 
 using Conditions = std::vector<FWPM_FILTER_CONDITION0>;
 
-// Traffic is blocked if it meets all conditions of either entry.
-std::array<Conditions, 2> make_block_rules(PSID package_sid, const GUID& destination_port_field,
-                                           std::uint16_t port) {
+// Traffic is blocked if it meets all conditions of one entry. Several conditions on one field are
+// alternatives, so the blocked ports are ranges, and not a list of inequalities.
+std::vector<Conditions> make_block_rules(PSID package_sid, const GUID& destination_port_field,
+                                         std::vector<FWP_RANGE0>& port_ranges) {
   const FWPM_FILTER_CONDITION0 is_package{
       kPackageField, FWP_MATCH_EQUAL, {.type = FWP_SID, .sid = static_cast<SID*>(package_sid)}};
-  const FWP_CONDITION_VALUE0 port_value{.type = FWP_UINT16, .uint16 = port};
-  return {
-      Conditions{
-          is_package,
-          {kFlagsField, FWP_MATCH_FLAGS_NONE_SET, {.type = FWP_UINT32, .uint32 = kLoopbackFlag}}},
-      Conditions{is_package, {destination_port_field, FWP_MATCH_NOT_EQUAL, port_value}}};
+  std::vector<Conditions> rules{Conditions{
+      is_package,
+      {kFlagsField, FWP_MATCH_FLAGS_NONE_SET, {.type = FWP_UINT32, .uint32 = kLoopbackFlag}}}};
+  for (FWP_RANGE0& range : port_ranges) {
+    rules.push_back({is_package,
+                     {destination_port_field,
+                      FWP_MATCH_RANGE,
+                      {.type = FWP_RANGE_TYPE, .rangeValue = &range}}});
+  }
+  return rules;
 }
 
 Result<> check_status(DWORD status, std::string_view operation) {
@@ -52,7 +57,23 @@ Result<> check_status(DWORD status, std::string_view operation) {
 
 }  // namespace
 
-Result<std::shared_ptr<void>> block_package_traffic(PSID package_sid, std::uint16_t port) {
+std::vector<PortRange> list_blocked_ranges(const std::set<std::uint16_t>& ports) {
+  std::vector<PortRange> ranges;
+  int first_port = 0;
+  for (const std::uint16_t port : ports) {
+    if (port > first_port) ranges.emplace_back(first_port, port - 1);
+    first_port = port + 1;
+  }
+  if (first_port <= UINT16_MAX) ranges.emplace_back(first_port, UINT16_MAX);
+  return ranges;
+}
+
+Result<std::shared_ptr<void>> block_package_traffic(PSID package_sid,
+                                                    const std::set<std::uint16_t>& ports) {
+  std::vector<FWP_RANGE0> port_ranges;
+  for (const auto& [first_port, last_port] : list_blocked_ranges(ports))
+    port_ranges.push_back(
+        {{.type = FWP_UINT16, .uint16 = first_port}, {.type = FWP_UINT16, .uint16 = last_port}});
   const FWPM_SESSION0 session{.flags = kDynamicSessionFlag};
   HANDLE engine = nullptr;
   TOCSIN_RETURN_IF_ERROR(check_status(
@@ -67,8 +88,8 @@ Result<std::shared_ptr<void>> block_package_traffic(PSID package_sid, std::uint1
       check_status(FwpmSubLayerAdd0(engine, &sublayer, nullptr), "add a sublayer"));
   for (const GUID& layer : kLayers) {
     const bool is_outbound = layer == kLayers[0] || layer == kLayers[1];
-    for (Conditions& conditions :
-         make_block_rules(package_sid, is_outbound ? kRemotePortField : kLocalPortField, port)) {
+    for (Conditions& conditions : make_block_rules(
+             package_sid, is_outbound ? kRemotePortField : kLocalPortField, port_ranges)) {
       const FWPM_FILTER0 filter{.displayData = {name.data()},
                                 .layerKey = layer,
                                 .subLayerKey = sublayer.subLayerKey,

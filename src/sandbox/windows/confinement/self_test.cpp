@@ -28,6 +28,9 @@ class NullConfinement final : public Confinement {
   Result<FileDescriptor> connect_socket(Protocol protocol, const SocketAddress& address) override {
     return start_connect(protocol, address);
   }
+  Result<FileDescriptor> open_tcp_listener(const SocketAddress& address) override {
+    return open_listener(Protocol::Tcp, address);
+  }
 };
 
 // The resources of one run of the probe.
@@ -115,8 +118,8 @@ Result<ProbeReport> request_report(Confinement& confinement, std::uint16_t port,
 Result<ReachedResources> run_probe(Confinement& confinement, const Path& staging_directory) {
   TOCSIN_ASSIGN_OR_RETURN(slot, StagingSlot::acquire(staging_directory));
   TOCSIN_ASSIGN_OR_RETURN(port, find_free_port(Protocol::Tcp));
-  const ConfinementPolicy policy{slot.get_image_directory(), slot.get_work_directory(), port,
-                                 kProbeMemoryLimitBytes};
+  const ConfinementPolicy policy{
+      slot.get_image_directory(), slot.get_work_directory(), {port}, kProbeMemoryLimitBytes};
   const Path program = policy.image_directory / "tocsin-probe.exe";
   TOCSIN_ASSIGN_OR_RETURN(image, read_file(get_sibling_path("tocsin-probe.exe")));
   TOCSIN_RETURN_IF_ERROR(write_file(program, image));

@@ -68,6 +68,7 @@ bool Breakpoints::handle_hit(StoppedThread& thread, std::uint64_t address) {
     handler(thread);
     if (thread.registers.Rip != address) return true;
   }
+  for (const void* owner : std::exchange(expired_owners_, {})) remove_breakpoints(owner);
   if (breakpoint.copy_address != 0) {
     thread.registers.Rip = breakpoint.copy_address;
     return true;

@@ -21,6 +21,8 @@ class Breakpoints {
   [[nodiscard]] Result<> add_export_breakpoint(const LoadedModule& module, std::string_view name,
                                                const void* owner, Handler handler);
   void remove_breakpoints(const void* owner);
+  // The only change that a handler may make.
+  void remove_breakpoints_after_hit(const void* owner) { expired_owners_.push_back(owner); }
   void forget_module(const LoadedModule& module);
 
   // Both return false if the exception has another cause.
@@ -45,6 +47,7 @@ class Breakpoints {
   TargetProcess& process_;
   std::map<std::uint64_t, Breakpoint> breakpoints_;
   std::map<DWORD, std::uint64_t> steps_;  // The breakpoint over which each thread is stepping.
+  std::vector<const void*> expired_owners_;
   std::vector<DWORD> suspended_thread_ids_;
 };
 

@@ -3,10 +3,16 @@
 #include <algorithm>
 
 #include "call_policy/cmd_lexer.h"
-#include "platform/inet_socket.h"
 #include "sandbox/windows/debug/stack_unwinder.h"
 
 namespace tocsin {
+namespace {
+
+bool has_other_protocol(const PortMapping& mapping, std::uint64_t socket_type) {
+  return socket_type == DWORD64(mapping.protocol == Protocol::Tcp ? SOCK_DGRAM : SOCK_STREAM);
+}
+
+}  // namespace
 
 Result<> ServiceHooks::add_hooks(const LoadedModule& module) {
   const auto add_hook = [&](std::string_view name, auto handler) {
@@ -53,33 +59,62 @@ void ServiceHooks::query_socket_type(StoppedThread& thread) {
   thread.registers.Rip = process_.add_constant(code);
 }
 
+// Returns null if the socket stays where it is.
+const PortMapping* ServiceHooks::find_mapping(const SocketAddress& address,
+                                              std::uint64_t socket_type) const {
+  const PortMapping* other_mapping = nullptr;
+  for (const PortMapping& mapping : ports_.listeners) {
+    if (mapping.requested_port != address.port()) continue;
+    if (has_other_protocol(mapping, socket_type)) {
+      other_mapping = &mapping;
+      continue;
+    }
+    // The guard connects to the first port's address, which a dual-stack socket on ::1 would lack.
+    const bool may_need_dual_stack = ports_.is_live && mapping != ports_.listeners.front() &&
+                                     mapping.requested_port == mapping.private_port &&
+                                     address.address().is_v6() &&
+                                     get_endpoint().value_or(Endpoint()).address != "::1";
+    return may_need_dual_stack ? nullptr : &mapping;
+  }
+  // A replica's socket of an unguarded protocol must not take the public port.
+  return ports_.is_live ? nullptr : other_mapping;
+}
+
 void ServiceHooks::handle_bind(StoppedThread& thread) {
   const bool has_socket_type = querying_thread_ids_.erase(thread.id) != 0;
   SocketAddress address;
   process_.read_memory(thread.registers.Rdx, address.capacity())
       .copy(reinterpret_cast<char*>(address.data()), address.capacity());
   const int family = address.data()->sa_family;
-  if ((family != AF_INET && family != AF_INET6) || address.port() != mapping_.requested_port)
+  if ((family != AF_INET && family != AF_INET6) ||
+      std::ranges::count(ports_.listeners, address.port(), &PortMapping::requested_port) == 0)
     return;
   if (!has_socket_type) return query_socket_type(thread);
-  const bool has_other_protocol =
-      thread.registers.R9 == DWORD64(mapping_.protocol == Protocol::Tcp ? SOCK_DGRAM : SOCK_STREAM);
-  if (has_other_protocol && mapping_.is_live) return;
+  const PortMapping* mapping = find_mapping(address, thread.registers.R9);
+  if (mapping == nullptr) return;
   const asio::ip::address requested_address = address.address();
-  address.address(assign_address(requested_address));
-  address.port(mapping_.private_port);
+  address.address(assign_address(requested_address, *mapping));
+  address.port(mapping->private_port);
   thread.registers.Rdx =
       process_.add_constant({reinterpret_cast<const char*>(address.data()), address.size()});
-  if (has_other_protocol) return;
-  routes_by_socket_[thread.registers.Rcx] = {requested_address.to_string(), to_endpoint(address)};
-  if (mapping_.protocol == Protocol::Udp) handle_listen(thread);
+  if (has_other_protocol(*mapping, thread.registers.R9)) return;
+  bound_sockets_[thread.registers.Rcx] = {*mapping,
+                                          {requested_address.to_string(), to_endpoint(address)}};
+  if (mapping->protocol == Protocol::Udp) handle_listen(thread);
+}
+
+bool ServiceHooks::has_opened_all_ports() const {
+  return std::ranges::all_of(endpoints_, [](const auto& endpoint) { return endpoint.has_value(); });
 }
 
 void ServiceHooks::handle_listen(const StoppedThread& thread) {
-  const auto entry = routes_by_socket_.extract(thread.registers.Rcx);
+  const auto entry = bound_sockets_.extract(thread.registers.Rcx);
   if (!entry) return;
-  const BackendRoute& route = entry.mapped();
-  if (!endpoint_) endpoint_ = route.backend;
+  const auto& [mapping, route] = entry.mapped();
+  for (std::size_t index = 0; index < endpoints_.size(); ++index) {
+    if (!endpoints_[index] && ports_.listeners[index] == mapping) endpoints_[index] = route.backend;
+  }
+  if (mapping != ports_.listeners.front()) return;
   if (route.backend.address != "::1" && routes_.size() < kMaxBackendRouteCount &&
       std::ranges::count(routes_, route) == 0) {
     routes_.push_back(route);
@@ -94,13 +129,20 @@ std::vector<BackendRoute> ServiceHooks::list_routes() const {
 }
 
 // An IPv4 address whose loopback address is taken by another one gets its own, in 127.1.0.0/16.
-asio::ip::address ServiceHooks::assign_address(const asio::ip::address& requested_address) {
+asio::ip::address ServiceHooks::assign_address(const asio::ip::address& requested_address,
+                                               const PortMapping& mapping) {
   if (requested_address.is_v6()) return asio::ip::address_v6::loopback();
   const asio::ip::address address =
       requested_address.is_loopback() ? requested_address : asio::ip::address_v4::loopback();
+  if (mapping != ports_.listeners.front()) {
+    const auto first = to_socket_address(get_endpoint().value_or(Endpoint()));
+    return first && first->address().is_v4() && requested_address.is_unspecified()
+               ? first->address()
+               : address;
+  }
   const auto index = static_cast<std::uint16_t>(assigned_addresses_.size());
   const auto [entry, is_new] = assigned_addresses_.try_emplace(requested_address, address);
-  if (is_new && index > 0 && !open_listener(mapping_.protocol, {address, mapping_.private_port}))
+  if (is_new && index > 0 && !open_listener(mapping.protocol, {address, mapping.private_port}))
     entry->second = asio::ip::address_v4(0x7f010000U | index);
   return entry->second;
 }

@@ -5,41 +5,47 @@
 
 #include "common/endpoint.h"
 #include "common/session.h"
+#include "platform/inet_socket.h"
 #include "sandbox/replay_outcome.h"
 #include "sandbox/windows/debug/breakpoints.h"
+#include "sandbox/windows/spec/port_plan.h"
 
 namespace tocsin {
 
-struct PortMapping {
-  Protocol protocol = Protocol::Tcp;
-  std::uint16_t requested_port = 0;  // What the service binds.
-  std::uint16_t private_port = 0;    // What it gets.
-  // A socket of the other protocol stays where it is. A replica's must not take that public port.
-  bool is_live = false;
-};
-
 // The breakpoints in system libraries that a live service and its replicas have in common. They
-// move its socket to the private port on loopback, and report its attempts to create a process.
+// move its sockets to the private ports on loopback, and report its attempts to create a process.
 class ServiceHooks {
  public:
   // Returns false to make the call fail. It may instead redirect the thread.
   using ExecHandler = std::function<bool(const ObservedExec&, StoppedThread&)>;
 
-  ServiceHooks(TargetProcess& process, Breakpoints& breakpoints, PortMapping mapping,
+  ServiceHooks(TargetProcess& process, Breakpoints& breakpoints, PortPlan ports,
                ExecHandler on_exec)
       : process_(process),
         breakpoints_(breakpoints),
-        mapping_(mapping),
-        on_exec_(std::move(on_exec)) {}
+        ports_(std::move(ports)),
+        on_exec_(std::move(on_exec)),
+        endpoints_(ports_.listeners.size()) {}
 
   [[nodiscard]] Result<> add_hooks(const LoadedModule& module);
   // Set once the service has begun the call that opens its port.
-  [[nodiscard]] const std::optional<Endpoint>& get_endpoint() const { return endpoint_; }
+  [[nodiscard]] const std::optional<Endpoint>& get_endpoint(std::size_t listener_index = 0) const {
+    return endpoints_.at(listener_index);
+  }
+  [[nodiscard]] bool has_opened_all_ports() const;
   // Those of the listening IPv4 sockets. Empty unless they have several private addresses.
   [[nodiscard]] std::vector<BackendRoute> list_routes() const;
 
  private:
-  [[nodiscard]] asio::ip::address assign_address(const asio::ip::address& requested_address);
+  struct BoundSocket {
+    PortMapping mapping;
+    BackendRoute route;
+  };
+
+  [[nodiscard]] asio::ip::address assign_address(const asio::ip::address& requested_address,
+                                                 const PortMapping& mapping);
+  [[nodiscard]] const PortMapping* find_mapping(const SocketAddress& address,
+                                                std::uint64_t socket_type) const;
   void handle_bind(StoppedThread& thread);
   void query_socket_type(StoppedThread& thread);
   void handle_listen(const StoppedThread& thread);
@@ -47,12 +53,12 @@ class ServiceHooks {
 
   TargetProcess& process_;
   Breakpoints& breakpoints_;
-  PortMapping mapping_;
+  PortPlan ports_;
   ExecHandler on_exec_;
   std::map<asio::ip::address, asio::ip::address> assigned_addresses_;
-  std::map<std::uint64_t, BackendRoute> routes_by_socket_;  // Until they listen.
+  std::map<std::uint64_t, BoundSocket> bound_sockets_;  // Until they listen.
   std::vector<BackendRoute> routes_;
-  std::optional<Endpoint> endpoint_;
+  std::vector<std::optional<Endpoint>> endpoints_;  // By listener_index.
   std::uint64_t getsockopt_address_ = 0;
   std::set<DWORD> querying_thread_ids_;
 };

@@ -1,14 +1,27 @@
 #include "sandbox/windows/replay/client_connection.h"
 
 namespace tocsin {
+namespace {
 
-ClientConnection::ClientConnection(Replica& replica, std::size_t max_reply_bytes, bool is_remote)
+// Longer traffic with a stub counts as a heartbeat.
+constexpr Duration kMaxStubExchangeTime = std::chrono::milliseconds(500);
+
+}  // namespace
+
+ClientConnection::ClientConnection(Replica& replica, std::size_t listener_index,
+                                   TlsParameters tls_parameters, std::size_t max_reply_bytes,
+                                   bool is_remote)
     : replica_(replica),
-      protocol_(replica.get_spec().protocol),
+      listener_index_(
+          listener_index > replica.get_spec().settings.extra_listeners.size() ? 0 : listener_index),
+      listener_(replica.get_listener(listener_index_)),
+      tls_parameters_(std::move(tls_parameters)),
       max_reply_bytes_(max_reply_bytes),
       preamble_(is_remote ? replica.get_spec().settings.remote_preamble.value_or("")
                           : replica.get_spec().settings.connection_preamble) {
-  if (Result<FileDescriptor> socket = replica.connect_socket()) socket_ = std::move(*socket);
+  if (is_datagram() && listener_index_ != 0) preamble_.clear();
+  if (Result<FileDescriptor> socket = replica.connect_socket(listener_index_))
+    socket_ = std::move(*socket);
   is_closed_ = is_reset_ = !has_socket();
 }
 
@@ -21,7 +34,14 @@ void ClientConnection::send_input(ByteView input) {
     std::ignore = send_some(socket_.get(), Bytes(preamble_).append(input));
     return;
   }
-  unsent_.append(std::exchange(preamble_, {})).append(input);
+  if (listener_.uses_tls && !tls_)
+    tls_ = tls::Stream::connect(tls::make_client_request(tls_parameters_, input));
+  unsent_ += std::exchange(preamble_, {});
+  if (tls_) {
+    tls_->write_plaintext(input);
+  } else {
+    unsent_ += input;
+  }
   send_data();
 }
 
@@ -29,6 +49,7 @@ void ClientConnection::end_input() {
   reply_.clear();
   transfer_time_ = get_current_time();
   is_input_ended_ = is_end_unsent_ = !is_datagram();
+  if (tls_) tls_->end_output();
   send_data();
 }
 
@@ -48,6 +69,9 @@ bool ClientConnection::transfer_data() {
 
 bool ClientConnection::is_input_pending(bool is_only_connection) {
   if (is_settled()) return false;
+  if (get_current_time() - transfer_time_ < kMaxStubExchangeTime &&
+      replica_.get_stubs().is_active(kSilencePeriod))
+    return true;
   const UnreadInput unread = replica_.scan_sockets();
   const bool is_pending = unread.has_data || (unread.has_connection && is_only_connection);
   was_read_late_ |= is_pending;
@@ -57,6 +81,7 @@ bool ClientConnection::is_input_pending(bool is_only_connection) {
 
 bool ClientConnection::send_data() {
   std::size_t sent_bytes = 0;
+  if (tls_) unsent_ += tls_->take_ciphertext();
   if (!unsent_.empty()) {
     const SocketResult<std::size_t> length = send_some(socket_.get(), unsent_);
     is_reset_ |= !length && length.error() != SocketError::WouldBlock;
@@ -74,7 +99,9 @@ bool ClientConnection::receive_data() {
   is_closed_ |=
       !is_datagram() && (length ? *length == 0 : length.error() != SocketError::WouldBlock);
   is_reset_ |= is_closed_ && !length;
-  reply_.append(buffer.data(), std::min(length.value_or(0), max_reply_bytes_ - reply_.size()));
+  Bytes data(buffer.data(), length.value_or(0));
+  if (tls_ && !data.empty()) data = tls_->decrypt(data);
+  reply_.append(data, 0, max_reply_bytes_ - reply_.size());
   has_ever_replied_ |= has_reply();
   return length.value_or(0) > 0;
 }

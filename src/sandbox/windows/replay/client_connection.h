@@ -2,6 +2,7 @@
 
 #include "platform/clock.h"
 #include "sandbox/windows/replay/replica.h"
+#include "tls/stream.h"
 
 namespace tocsin {
 
@@ -12,8 +13,10 @@ class ClientConnection {
   // input, and has read it.
   static constexpr Duration kSilencePeriod = std::chrono::milliseconds(50);
 
-  // A connection that cannot be opened is closed from the start.
-  ClientConnection(Replica& replica, std::size_t max_reply_bytes, bool is_remote = false);
+  // A connection that cannot be opened is closed from the start. A listener_index that the
+  // service lacks stands for the first, because an error would spare the sender of a forged alert.
+  ClientConnection(Replica& replica, std::size_t listener_index, TlsParameters tls_parameters,
+                   std::size_t max_reply_bytes, bool is_remote = false);
   ClientConnection(const ClientConnection&) = delete;
   ClientConnection& operator=(const ClientConnection&) = delete;
   ~ClientConnection() { close(); }
@@ -32,10 +35,20 @@ class ClientConnection {
   [[nodiscard]] bool is_silent() const {
     return get_current_time() - transfer_time_ >= kSilencePeriod;
   }
-  // Whether the replica has yet to take the last input. A service that serves one client at a time
-  // may never accept a connection that is not the only one.
+  [[nodiscard]] bool has_polling_thread() const {
+    return replica_.get_polling_interval() != Duration::zero();
+  }
+  // Within this time, each polling thread of the replica gets a turn.
+  [[nodiscard]] Duration get_polling_delay() const {
+    return replica_.get_polling_interval() + kSilencePeriod;
+  }
+  [[nodiscard]] bool has_polling_delay_elapsed() const {
+    return get_current_time() - transfer_time_ >= get_polling_delay();
+  }
+  // Whether the replica has yet to take the last input, or the reply of a stub. A service that
+  // serves one client at a time may never accept a connection that is not the only one.
   [[nodiscard]] bool is_input_pending(bool is_only_connection);
-  [[nodiscard]] bool is_datagram() const { return protocol_ == Protocol::Udp; }
+  [[nodiscard]] bool is_datagram() const { return listener_.protocol == Protocol::Udp; }
   [[nodiscard]] bool is_closed() const { return is_closed_; }
   // Winsock resets a connection that is closed with input unread.
   [[nodiscard]] bool is_reset() const { return is_reset_; }
@@ -52,7 +65,10 @@ class ClientConnection {
   bool receive_data();
 
   Replica& replica_;
-  Protocol protocol_;
+  std::size_t listener_index_;
+  PrivateListener listener_;
+  TlsParameters tls_parameters_;
+  std::optional<tls::Stream> tls_;
   std::size_t max_reply_bytes_;
   Bytes preamble_;
   FileDescriptor socket_;

@@ -115,7 +115,8 @@ void IdleScanner::find_system_calls() {
 
 bool IdleScanner::is_waiting(DWORD thread_id, HANDLE thread, std::uint64_t address) {
   const auto function = min_wait_times_.upper_bound(address - kSystemCallStubBytes);
-  const bool is_listed = function != min_wait_times_.end() && function->first < address;
+  // A thread at a breakpoint on the entry of the function has not begun to wait.
+  const bool is_listed = function != min_wait_times_.end() && function->first + 1 < address;
   const Duration min_wait_time = is_listed ? function->second : kMinOtherWaitTime;
   if (min_wait_time == Duration::zero() || !is_in_system_call_stub(process_, address)) {
     pending_calls_.erase(thread_id);

@@ -46,7 +46,8 @@ class Replay {
 
  private:
   struct Connection {
-    Connection(Replica& replica, bool is_remote) : socket(replica, kMaxSessionBytes, is_remote) {}
+    Connection(Replica& replica, const MessageRoute& route, bool is_remote)
+        : socket(replica, route.listener_index, route.tls, kMaxSessionBytes, is_remote) {}
 
     ClientConnection socket;
     std::size_t message_index = 0;
@@ -54,11 +55,8 @@ class Replay {
   };
 
   Result<Connection*> find_connection(const MessageRoute& route) {
-    if (route.listener_index != 0 && route.listener_index != kReplyPortListenerIndex)
-      return make_error("the alert needs listener_index={}, and the service has one listener",
-                        route.listener_index);
     if (route.connection_index == connections_.size() &&
-        !connections_.emplace_back(replica_, is_client_remote_).socket.has_socket())
+        !connections_.emplace_back(replica_, route, is_client_remote_).socket.has_socket())
       return make_error("the replica refused a connection");
     return &connections_.at(route.connection_index);
   }
@@ -71,8 +69,12 @@ class Replay {
     connection->saved_bytes = 0;
     connection->socket.send_input(binder_.prepare_message(index, replies_));
     wait_until_finished(connection->socket);
-    if (route.closes_connection || sent_message_count_ == binder_.get_script().messages.size())
-      end_input(*connection);
+    const bool is_last = sent_message_count_ == binder_.get_script().messages.size();
+    const bool is_answered = connection->socket.is_settled();
+    if (is_last && is_answered) wait_for_polling_threads(connection->socket);
+    if (route.closes_connection || is_last) end_input(*connection);
+    // The end of the input may be what completes the request.
+    if (is_last && !is_answered) wait_for_polling_threads(connection->socket);
     return {};
   }
 
@@ -84,7 +86,15 @@ class Replay {
     wait_until_finished(connection.socket);
   }
 
-  void wait_until_finished(ClientConnection& socket) {
+  // Gives each polling thread one more turn. That time is not charged to replay_timeout.
+  void wait_for_polling_threads(ClientConnection& socket) {
+    if (outcome_ || !socket.has_polling_thread()) return;
+    const Duration delay = socket.get_polling_delay();
+    start_time_ += delay;
+    wait_until_finished(socket, delay);
+  }
+
+  void wait_until_finished(ClientConnection& socket, Duration min_duration = {}) {
     const TimePoint step_time = get_current_time();
     while (!outcome_) {
       pollfd entry = socket.get_poll_entry();
@@ -98,7 +108,9 @@ class Replay {
       ReplicaEvents events = replica_.take_events();
       std::ranges::move(events.exec_calls, std::back_inserter(exec_calls_));
       outcome_ = std::move(events.outcome);
-      if (activity == Activity::Blocked && !has_moved_data) return;
+      if (activity == Activity::Blocked && !has_moved_data &&
+          get_current_time() - step_time >= min_duration)
+        return;
       if (!outcome_) outcome_ = check_limits();
     }
   }

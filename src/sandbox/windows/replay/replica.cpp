@@ -9,58 +9,84 @@ namespace {
 
 constexpr Duration kStartupPollInterval = std::chrono::milliseconds(2);
 constexpr Duration kWatchedIdleTime = std::chrono::milliseconds(20);  // Above one tick of CPU time.
+// After its first port, a replica may still open others, or talk to its stubs.
+constexpr Duration kMaxSettleTime = std::chrono::seconds(1);
+constexpr Duration kStubIdleTime = std::chrono::milliseconds(50);
 constexpr std::size_t kMaxExecCallCount = 256;
 
 }  // namespace
 
 Replica::Replica(const ReplicaSpec& spec, const BuildFiles& files,
                  std::shared_ptr<const StagingSlot> slot, std::unique_ptr<Confinement> confinement,
-                 std::uint16_t port)
+                 const PortPlan& ports)
     : spec_(spec),
       slot_(std::move(slot)),
       confinement_(std::move(confinement)),
-      hooks_(debugger_.get_process(), debugger_.get_breakpoints(),
-             {spec.protocol, spec.fixed_port != 0 ? spec.fixed_port : port, port},
+      stubs_(spec.settings.backend_stubs, ports.stub_ports),
+      hooks_(debugger_.get_process(), debugger_.get_breakpoints(), ports,
              std::bind_front(&Replica::handle_exec, this)) {
-  debugger_.start_process([this, &files, port](DWORD creation_flags) -> Result<LaunchedProcess> {
-    TOCSIN_ASSIGN_OR_RETURN(
-        options, files.prepare_launch(*slot_, spec_.fixed_port != 0 ? spec_.fixed_port : port));
+  debugger_.start_process([this, &files, ports](DWORD creation_flags) -> Result<LaunchedProcess> {
+    TOCSIN_ASSIGN_OR_RETURN(options,
+                            files.prepare_launch(*slot_, ports.listeners.front().requested_port));
     options.creation_flags |= creation_flags;
-    return confinement_->launch_confined(
-        std::move(options), {slot_->get_image_directory(), slot_->get_work_directory(), port,
-                             spec_.settings.limits.max_memory_bytes});
+    TOCSIN_ASSIGN_OR_RETURN(
+        launched, confinement_->launch_confined(
+                      std::move(options),
+                      {slot_->get_image_directory(), slot_->get_work_directory(),
+                       ports.list_private_ports(), spec_.settings.limits.max_memory_bytes}));
+    TOCSIN_RETURN_IF_ERROR(stubs_.start_serving(*confinement_));
+    return launched;
   });
 }
 
 Result<> Replica::wait_until_ready() {
   const Duration timeout = spec_.settings.limits.startup_timeout;
   const TimePoint deadline = get_current_time() + timeout;
+  TimePoint settle_deadline = TimePoint::max();
   for (; get_current_time() < deadline; std::this_thread::sleep_for(kStartupPollInterval)) {
     auto lock = lock_state();
     if (events_.outcome) {
       return make_error("the replica did not start: {} {}", to_string(events_.outcome->end),
                         events_.outcome->detail);
     }
-    if (!hooks_.get_endpoint() || scanner_.scan_threads(lock) == Activity::Running) continue;
+    const Activity activity =
+        hooks_.get_endpoint() ? scanner_.scan_threads(lock) : Activity::Running;
+    if (activity == Activity::Running) continue;
+    settle_deadline = std::min(settle_deadline, get_current_time() + kMaxSettleTime);
+    const bool may_be_starting = stubs_.is_active(kStubIdleTime) ||
+                                 (activity == Activity::Sleeping && !hooks_.has_opened_all_ports());
+    if (may_be_starting && get_current_time() < settle_deadline) continue;
     scanner_.ignore_current_sleeps();
+    polling_interval_ = polling_observer_.finish_observation();
     events_ = {};
     handled_fault_.reset();
-    return to_socket_address(*hooks_.get_endpoint()).map([this](const SocketAddress& address) {
-      address_ = address;
-    });
+    is_ready_ = true;
+    return {};
   }
   return make_error("the replica did not listen within startup_timeout={}ms",
                     to_milliseconds(timeout));
 }
 
-Result<FileDescriptor> Replica::connect_socket() {
-  TOCSIN_ASSIGN_OR_RETURN(socket, confinement_->connect_socket(spec_.protocol, address_.value()));
+PrivateListener Replica::get_listener(std::size_t listener_index) const {
+  if (listener_index > 0) return spec_.settings.extra_listeners.at(listener_index - 1);
+  return {.protocol = spec_.protocol, .uses_tls = spec_.settings.tls.has_value()};
+}
+
+Result<FileDescriptor> Replica::connect_socket(std::size_t listener_index) {
+  auto lock = lock_state();
+  const std::optional<Endpoint> endpoint = hooks_.get_endpoint(listener_index);
+  lock.unlock();
+  if (!endpoint) return make_error("the replica has not opened listener_index={}", listener_index);
+  TOCSIN_ASSIGN_OR_RETURN(address, to_socket_address(*endpoint));
+  TOCSIN_ASSIGN_OR_RETURN(
+      socket, confinement_->connect_socket(get_listener(listener_index).protocol, address));
   TOCSIN_RETURN_IF_ERROR(wait_until_connected(socket.get(), spec_.settings.limits.replay_timeout));
   return socket;
 }
 
 void Replica::set_conditions(const ReplayConditions& conditions, Bytes input) {
   const auto lock = lock_state();
+  std::ignore = stubs_.restart_recording(conditions.refused_stub_words);
   program_skipper_.set_conditions(conditions, std::move(input));
 }
 
@@ -137,9 +163,12 @@ void Replica::handle_module(const LoadedModule& module) {
     std::ignore = debugger_.get_breakpoints().add_export_breakpoint(
         module, "LoadLibraryExW", this, std::bind_front(&Replica::redirect_library, this));
   }
-  for (const Result<>& result : {hooks_.add_hooks(module), program_skipper_.add_hooks(module)}) {
+  for (const Result<>& result :
+       {hooks_.add_hooks(module), program_skipper_.add_hooks(module),
+        stubs_.add_hooks(module, debugger_.get_process(), debugger_.get_breakpoints())}) {
     if (!result) end_replica({ReplayEnd::Timeout, result.error().message});
   }
+  polling_observer_.add_hooks(module);
   if (extension_) extension_->handle_module(module);
 }
 
@@ -182,7 +211,7 @@ bool Replica::handle_exec(const ObservedExec& call, StoppedThread& thread) {
   ObservedExec& recorded = events_.exec_calls.emplace_back(call);
   if (const Path directory = get_original_path(*slot_, call.base_directory); !directory.empty())
     recorded.base_directory = directory.generic_string();
-  recorded.is_skipped = address_ && program_skipper_.skip_program(call.path, thread);
+  recorded.is_skipped = is_ready_ && program_skipper_.skip_program(call.path, thread);
   return recorded.is_skipped;
 }
 

@@ -5,7 +5,9 @@
 #include "sandbox/windows/debug/service_hooks.h"
 #include "sandbox/windows/replay/idle_scan.h"
 #include "sandbox/windows/replay/input_scan.h"
+#include "sandbox/windows/replay/polling_observer.h"
 #include "sandbox/windows/replay/program_skipper.h"
+#include "sandbox/windows/replay/stub_server.h"
 #include "sandbox/windows/replay/write_watcher.h"
 #include "sandbox/windows/spec/build_files.h"
 
@@ -33,13 +35,15 @@ class Replica final : private Debugger::Observer {
  public:
   // Starts the process in the background. `spec` and `files` must outlive the replica.
   Replica(const ReplicaSpec& spec, const BuildFiles& files, std::shared_ptr<const StagingSlot> slot,
-          std::unique_ptr<Confinement> confinement, std::uint16_t port);
+          std::unique_ptr<Confinement> confinement, const PortPlan& ports);
   ~Replica() override { debugger_.stop_process(); }
 
-  // Waits until the service has opened its port and is idle.
+  // Waits until the service has opened its ports and is idle.
   [[nodiscard]] Result<> wait_until_ready();
   // Returns a connected socket.
-  [[nodiscard]] Result<FileDescriptor> connect_socket();
+  [[nodiscard]] Result<FileDescriptor> connect_socket(std::size_t listener_index);
+  [[nodiscard]] PrivateListener get_listener(std::size_t listener_index) const;
+  [[nodiscard]] StubServer& get_stubs() { return stubs_; }
 
   void set_conditions(const ReplayConditions& conditions, Bytes input = {});
   void watch_slots(const SlotWatch& watch);
@@ -53,6 +57,8 @@ class Replica final : private Debugger::Observer {
   // The threads that slept at the last scan are periodic jobs from now on.
   void ignore_current_sleeps() { scanner_.ignore_current_sleeps(); }
   [[nodiscard]] Duration read_cpu_time();
+  // See PollingObserver.
+  [[nodiscard]] Duration get_polling_interval() const { return polling_interval_; }
   // See InputScanner.
   [[nodiscard]] UnreadInput scan_sockets();
   void restart_input_timeouts() { input_scanner_.restart_timeouts(); }
@@ -78,16 +84,19 @@ class Replica final : private Debugger::Observer {
   const ReplicaSpec& spec_;
   std::shared_ptr<const StagingSlot> slot_;
   std::unique_ptr<Confinement> confinement_;
+  StubServer stubs_;
   Debugger debugger_{*this};
   ServiceHooks hooks_;
   ProgramSkipper program_skipper_{debugger_.get_process(), debugger_.get_breakpoints()};
   IdleScanner scanner_{debugger_.get_process()};
   InputScanner input_scanner_;
+  PollingObserver polling_observer_{debugger_.get_process(), debugger_.get_breakpoints()};
+  Duration polling_interval_{};
   ImagesByName images_;
   std::optional<WriteWatcher> watcher_;
   std::size_t watchpoint_count_ = 0;
   std::shared_ptr<ReplicaExtension> extension_;
-  std::optional<SocketAddress> address_;
+  bool is_ready_ = false;
   ReplicaEvents events_;
   std::optional<ReplayOutcome> handled_fault_;  // It is the outcome if the service then exits.
 };

@@ -2,8 +2,6 @@
 
 #include <timeapi.h>
 
-#include "platform/windows/network/winsock.h"
-
 namespace tocsin {
 
 Result<std::unique_ptr<ReplicaPool>> ReplicaPool::create(ReplicaSpec spec,
@@ -36,9 +34,9 @@ void ReplicaPool::recycle_replicas() {
 
 Result<> ReplicaPool::start_replica() {
   TOCSIN_ASSIGN_OR_RETURN(slot, find_free_slot());
-  TOCSIN_ASSIGN_OR_RETURN(port, find_free_port(spec_.protocol));
+  TOCSIN_ASSIGN_OR_RETURN(ports, plan_replica_ports(spec_));
   replicas_.push_back(
-      std::make_unique<Replica>(spec_, *files_, std::move(slot), make_confinement_(), port));
+      std::make_unique<Replica>(spec_, *files_, std::move(slot), make_confinement_(), ports));
   return {};
 }
 

@@ -12,12 +12,13 @@ Path get_mirror_path(const Path& root, const Path& path) {
   return root / volume / path.lexically_normal().relative_path();
 }
 
-Result<> write_mirror(const Path& root, const std::map<Path, Bytes>& contents) {
+Result<> write_mirror(const Path& root,
+                      const std::map<Path, std::shared_ptr<const Bytes>>& contents) {
   for (const auto& [path, content] : contents) {
     const Path copy_path = get_mirror_path(root, path);
     std::error_code ignored_error;
     create_directories(copy_path.parent_path(), ignored_error);
-    TOCSIN_RETURN_IF_ERROR(write_file(copy_path, content));
+    TOCSIN_RETURN_IF_ERROR(write_file(copy_path, *content));
   }
   return {};
 }
@@ -60,16 +61,16 @@ Path get_original_path(const StagingSlot& slot, const Path& path) {
 
 Result<BuildFiles> BuildFiles::read(const ReplicaSpec& spec) {
   BuildFiles files(spec);
-  for (const auto& [digests, contents] :
+  for (const auto& [entries, contents] :
        {std::pair(&spec.code_files, &files.code_),
         std::pair(&spec.configuration_files, &files.configuration_)}) {
-    for (const auto& [path, digest] : *digests) {
-      TOCSIN_ASSIGN_OR_RETURN(content, files.read_content(path));
-      if (compute_sha256(content) != digest)
-        return make_error("{} has changed since the service started; restart the service", path);
-      contents->emplace(path, std::move(content));
+    for (const auto& [path, file] : *entries) {
+      files.total_bytes_ += file.content->size();
+      contents->emplace(path, file.content);
     }
   }
+  if (files.total_bytes_ > kMaxCopiedFileBytes)
+    return make_error("the build's files exceed max_bytes={}", kMaxCopiedFileBytes);
   for (const std::string& path : spec.settings.requested_libraries) {
     if (const auto entry = files.code_.find(path); entry != files.code_.end())
       files.requested_code_.insert(*entry);
@@ -78,9 +79,13 @@ Result<BuildFiles> BuildFiles::read(const ReplicaSpec& spec) {
     TOCSIN_ASSIGN_OR_RETURN(paths, list_files(seed.source));
     for (const Path& path : paths) {
       TOCSIN_ASSIGN_OR_RETURN(content, files.read_content(path));
-      files.seed_data_[seed.destination + path.string().substr(seed.source.size())] =
-          std::move(content);
+      files.seed_data_[get_seed_destination(seed, path)] =
+          std::make_shared<const Bytes>(std::move(content));
     }
+  }
+  for (const auto& [path, content] : spec.substituted_files) {
+    files.seed_data_.erase(path);
+    files.configuration_[path] = std::make_shared<const Bytes>(content);
   }
   return files;
 }

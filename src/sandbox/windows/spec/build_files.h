@@ -10,7 +10,7 @@ namespace tocsin {
 // path of a mirrored file refers to the copy.
 class BuildFiles {
  public:
-  // Fails if a file has changed since the service started. `spec` must outlive the result.
+  // Reads the seed data. `spec` must outlive the result.
   [[nodiscard]] static Result<BuildFiles> read(const ReplicaSpec& spec);
 
   [[nodiscard]] Result<> write_image(const StagingSlot& slot) const;
@@ -19,7 +19,7 @@ class BuildFiles {
                                                      std::uint16_t port) const;
 
  private:
-  using Contents = std::map<Path, Bytes>;
+  using Contents = std::map<Path, std::shared_ptr<const Bytes>>;
 
   explicit BuildFiles(const ReplicaSpec& spec) : spec_(&spec) {}
   [[nodiscard]] Result<Bytes> read_content(const Path& path);

@@ -6,11 +6,13 @@
 #include "platform/message_framing.h"
 #include "sandbox/opaque_replica_spec.h"
 #include "sandbox/settings_encoding.h"
+#include "sandbox/windows/spec/tls_substitution.h"
 
 namespace tocsin {
 namespace {
 
 constexpr std::size_t kMaxConfigurationTextBytes = std::size_t{1} << 20;
+constexpr std::size_t kMaxSentFileBytes = kMaxLocalMessageBytes / 4 * 3;
 
 Result<> check_is_public(const Path& path, const std::vector<std::string>& private_paths) {
   for (Path ancestor = path; ancestor.has_relative_path(); ancestor = ancestor.parent_path()) {
@@ -23,23 +25,26 @@ Result<> check_is_public(const Path& path, const std::vector<std::string>& priva
 }
 
 Result<> add_configured_files(ReplicaSpec& spec, const std::vector<std::string>& private_paths) {
+  const auto previous_files = std::exchange(spec.configuration_files, {});
+  std::size_t free_bytes = kMaxCopiedFileBytes;
   const ReplicaSettings& settings = spec.settings;
-  if (settings.tls || !settings.extra_listeners.empty() || !settings.backend_stubs.empty())
-    return make_error(
-        "on Windows, replicas support neither tls, further listeners nor back-end stubs");
   for (const std::string& listed_path : settings.files) {
     TOCSIN_ASSIGN_OR_RETURN(paths, list_files(listed_path));
     for (const Path& path : paths) {
       TOCSIN_RETURN_IF_ERROR(check_is_public(path, private_paths));
-      TOCSIN_ASSIGN_OR_RETURN(content, read_file(path, kMaxCopiedFileBytes));
-      spec.configuration_files[path.string()] = compute_sha256(content);
+      const auto previous = previous_files.find(path.string());
+      TOCSIN_ASSIGN_OR_RETURN(file, previous != previous_files.end()
+                                        ? previous->second
+                                        : read_build_file(path, free_bytes));
+      free_bytes -= std::min(free_bytes, file.content->size());
+      spec.configuration_files[path.string()] = std::move(file);
     }
   }
   for (const SeedData& seed : settings.seed_data) {
     TOCSIN_ASSIGN_OR_RETURN(paths, list_files(seed.source));
     for (const Path& path : paths) TOCSIN_RETURN_IF_ERROR(check_is_public(path, private_paths));
   }
-  return {};
+  return substitute_tls_files(spec);
 }
 
 // Whether the argument has a path with a drive or a share, alone or after an option.
@@ -50,7 +55,24 @@ bool has_local_path(std::string_view argument) {
          (!is_url && argument.find(":/") != std::string_view::npos);
 }
 
+Result<BuildFile> load_build_file(const sandbox_wire::File& message) {
+  TOCSIN_ASSIGN_OR_RETURN(digest, Digest::from_bytes(message.digest()));
+  if (compute_sha256(message.content()) == digest)
+    return BuildFile{digest, std::make_shared<const Bytes>(message.content())};
+  TOCSIN_ASSIGN_OR_RETURN(file, read_build_file(message.path()));
+  if (file.digest == digest) return file;
+  return make_error("{} has changed since the service started; restart the service",
+                    message.path());
+}
+
 }  // namespace
+
+Result<BuildFile> read_build_file(const Path& path, std::size_t max_bytes) {
+  const FileMetadata metadata = read_file_metadata(path);
+  TOCSIN_ASSIGN_OR_RETURN(content, read_file(path, max_bytes));
+  const Digest digest = compute_sha256(content);
+  return BuildFile{digest, std::make_shared<const Bytes>(std::move(content)), metadata};
+}
 
 Result<std::vector<Path>> list_files(const Path& path) try {
   if (!is_directory(path)) return std::vector{path};
@@ -66,21 +88,19 @@ Result<std::vector<Path>> list_files(const Path& path) try {
 void apply_replica_settings(ReplicaSpec& spec, const ReplicaSettings& settings,
                             const std::vector<std::string>& private_paths) {
   spec.settings = settings;
-  spec.configuration_files.clear();
   const Result<> result = add_configured_files(spec, private_paths);
   spec.setup_error = result ? "" : result.error().message;
   for (const std::string& path : settings.requested_libraries) {
     if (spec.code_files.contains(path) || !check_is_public(path, private_paths)) continue;
-    if (const Result<Bytes> content = read_file(path, kMaxCopiedFileBytes))
-      spec.code_files[path] = compute_sha256(*content);
+    if (const Result<BuildFile> file = read_build_file(path)) spec.code_files[path] = *file;
   }
 }
 
 BuildId compute_build_id(const ReplicaSpec& spec) {
   std::multiset<Bytes> files;
-  for (const auto& [path, digest] : spec.code_files)
-    files.insert(Path(path).filename().string().append(digest.as_bytes()));
-  for (const auto& [path, digest] : spec.configuration_files) files.emplace(digest.as_bytes());
+  for (const auto& [path, file] : spec.code_files)
+    files.insert(Path(path).filename().string().append(file.digest.as_bytes()));
+  for (const auto& [path, file] : spec.configuration_files) files.emplace(file.digest.as_bytes());
   Bytes identity;
   for (const Bytes& file : files) append_framed_message(identity, file);
   for (const std::string& argument : spec.arguments) {
@@ -93,13 +113,16 @@ BuildId compute_build_id(const ReplicaSpec& spec) {
 std::vector<Bytes> read_configuration_texts(const ReplicaSpec& spec) {
   std::vector<Bytes> texts = spec.arguments;
   texts.insert(texts.end(), spec.environment.begin(), spec.environment.end());
-  for (const auto& [path, digest] : spec.configuration_files)
-    texts.push_back(read_file(path, kMaxConfigurationTextBytes).value_or(""));
+  for (const auto& [path, file] : spec.configuration_files) {
+    if (file.content->size() <= kMaxConfigurationTextBytes) texts.push_back(*file.content);
+  }
   return texts;
 }
 
 Result<ReplicaSpec> receive_replica_spec(int socket) {
   TOCSIN_ASSIGN_OR_RETURN(payload, receive_message(socket));
+  TOCSIN_ASSIGN_OR_RETURN(file_payload, receive_message(socket));
+  payload += file_payload;  // Parsing merges the two.
   sandbox_wire::Spec message;
   if (!message.ParseFromString(payload) || message.arguments().empty())
     return make_error("replica spec of payload_bytes={} is malformed", payload.size());
@@ -111,9 +134,15 @@ Result<ReplicaSpec> receive_replica_spec(int socket) {
                    .staging_directory = message.staging_directory(),
                    .setup_error = message.setup_error(),
                    .settings = decode_replica_settings(message.settings())};
-  for (const sandbox_wire::File& file : message.files()) {
-    TOCSIN_ASSIGN_OR_RETURN(digest, Digest::from_bytes(file.digest()));
-    (file.is_executable() ? spec.code_files : spec.configuration_files)[file.path()] = digest;
+  for (const sandbox_wire::File& entry : message.substituted_files())
+    spec.substituted_files[entry.path()] = entry.content();
+  for (const sandbox_wire::File& entry : message.files()) {
+    const Result<BuildFile> file = load_build_file(entry);
+    if (!file) {
+      spec.setup_error = file.error().message;
+      break;
+    }
+    (entry.is_executable() ? spec.code_files : spec.configuration_files)[entry.path()] = *file;
   }
   return spec;
 }
@@ -133,7 +162,7 @@ bool OpaqueReplicaSpec::is_equivalent(const OpaqueReplicaSpec& other) const {
 
 nlohmann::json OpaqueReplicaSpec::describe_build() const {
   nlohmann::json files = nlohmann::json::array();
-  for (const auto& [path, digest] : spec_->code_files) files.push_back(path);
+  for (const auto& [path, file] : spec_->code_files) files.push_back(path);
   return {{"arguments", spec_->arguments}, {"files", files}};
 }
 
@@ -148,15 +177,32 @@ Result<> OpaqueReplicaSpec::send_to_worker(int channel) const {
   message.set_staging_directory(spec_->staging_directory);
   message.set_setup_error(spec_->setup_error);
   *message.mutable_settings() = encode_replica_settings(settings);
+  return send_message(channel, message.SerializeAsString());
+}
+
+// Lists the files, with the content of those that have changed on disk.
+std::vector<Bytes> OpaqueReplicaSpec::encode_remaining_messages() const {
+  sandbox_wire::Spec message;
+  for (const auto& [path, content] : spec_->substituted_files) {
+    sandbox_wire::File& entry = *message.add_substituted_files();
+    entry.set_path(path);
+    entry.set_content(content);
+  }
+  std::size_t free_bytes = kMaxSentFileBytes;
   for (const auto* files : {&spec_->code_files, &spec_->configuration_files}) {
-    for (const auto& [path, digest] : *files) {
-      sandbox_wire::File& file = *message.add_files();
-      file.set_path(path);
-      file.set_is_executable(files == &spec_->code_files);
-      file.set_digest(Bytes(digest.as_bytes()));
+    for (const auto& [path, file] : *files) {
+      sandbox_wire::File& entry = *message.add_files();
+      entry.set_path(path);
+      entry.set_is_executable(files == &spec_->code_files);
+      entry.set_digest(Bytes(file.digest.as_bytes()));
+      const bool is_on_disk =
+          file.metadata != FileMetadata() && file.metadata == read_file_metadata(Path(path));
+      if (is_on_disk || file.content->size() > free_bytes) continue;
+      entry.set_content(*file.content);
+      free_bytes -= file.content->size();
     }
   }
-  return send_message(channel, message.SerializeAsString());
+  return {message.SerializeAsString()};
 }
 
 }  // namespace tocsin
