@@ -12,7 +12,8 @@ struct HelperContext {
   std::function<Result<ConfinementFactory>(const Path& staging_directory)> select_confinement;
 };
 
-// Returns make_app_container if that passes the self-test.
+// Returns an AppContainer that passes the self-test: one of NetworkService if this process is
+// SYSTEM, or else one of its own user. Also removes the privileges that this process does not need.
 [[nodiscard]] Result<ConfinementFactory> select_tested_confinement(const Path& staging_directory);
 
 }  // namespace tocsin

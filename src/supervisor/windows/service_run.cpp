@@ -19,11 +19,7 @@ constexpr Duration kMaxCrashHandlerTime = std::chrono::seconds(5);
 // agent's ACLs do not admit. Otherwise the result is invalid: it runs as the agent's user.
 Result<FileDescriptor> create_service_token() {
   if (get_user_sid() != kLocalSystemSid) return FileDescriptor();
-  HANDLE token = nullptr;
-  if (!LogonUserW(L"LocalService", L"NT AUTHORITY", nullptr, LOGON32_LOGON_SERVICE,
-                  LOGON32_PROVIDER_DEFAULT, &token))
-    return make_win32_error("cannot log on as LocalService");
-  return restrict_token(adopt_handle(token));
+  return log_on_service_account("LocalService");
 }
 
 }  // namespace

@@ -3,6 +3,9 @@
 #include <aclapi.h>
 #include <sddl.h>
 
+#include <algorithm>
+#include <span>
+
 namespace tocsin {
 
 SecurityAttributes::SecurityAttributes(const std::string& sddl) {
@@ -130,6 +133,32 @@ Result<FileDescriptor> restrict_token(const FileDescriptor& token) {
                              nullptr, 0, nullptr, &restricted_token))
     return make_win32_error("cannot restrict a token");
   return adopt_handle(restricted_token);
+}
+
+Result<> remove_privileges(HANDLE token, const std::vector<std::string>& kept_names) {
+  TOCSIN_ASSIGN_OR_RETURN(information, read_token_information(token, TokenPrivileges));
+  auto* privileges = reinterpret_cast<TOKEN_PRIVILEGES*>(information.get());
+  for (LUID_AND_ATTRIBUTES& privilege :
+       std::span(privileges->Privileges, privileges->PrivilegeCount)) {
+    const auto is_same_privilege = [&](const std::string& name) {
+      LUID id{};
+      return LookupPrivilegeValueA(nullptr, name.c_str(), &id) &&
+             id.LowPart == privilege.Luid.LowPart && id.HighPart == privilege.Luid.HighPart;
+    };
+    if (std::ranges::none_of(kept_names, is_same_privilege))
+      privilege.Attributes = SE_PRIVILEGE_REMOVED;
+  }
+  if (!AdjustTokenPrivileges(token, FALSE, privileges, 0, nullptr, nullptr))
+    return make_win32_error("cannot remove the privileges");
+  return {};
+}
+
+Result<FileDescriptor> log_on_service_account(const std::string& name) {
+  HANDLE token = nullptr;
+  if (!LogonUserW(to_utf16(name).c_str(), L"NT AUTHORITY", nullptr, LOGON32_LOGON_SERVICE,
+                  LOGON32_PROVIDER_DEFAULT, &token))
+    return make_win32_error("cannot log on as {}", name);
+  return restrict_token(adopt_handle(token));
 }
 
 }  // namespace tocsin

@@ -60,4 +60,11 @@ struct ObjectSecurity {
 // Returns a copy without privileges, in which the administrators' group only denies access.
 [[nodiscard]] Result<FileDescriptor> restrict_token(const FileDescriptor& token);
 
+// Irreversibly removes all privileges but those named.
+[[nodiscard]] Result<> remove_privileges(HANDLE token, const std::vector<std::string>& kept_names);
+
+// Starts a logon session of LocalService or NetworkService, and returns its restricted token. Only
+// SYSTEM can do so.
+[[nodiscard]] Result<FileDescriptor> log_on_service_account(const std::string& name);
+
 }  // namespace tocsin

@@ -1,24 +1,8 @@
 #include "platform/proxy_confinement.h"
 
-#include <span>
-
 #include "platform/windows/security/access_control.h"
 
 namespace tocsin {
-namespace {
-
-Result<> remove_privileges(HANDLE token) {
-  TOCSIN_ASSIGN_OR_RETURN(information, read_token_information(token, TokenPrivileges));
-  auto* privileges = reinterpret_cast<TOKEN_PRIVILEGES*>(information.get());
-  for (LUID_AND_ATTRIBUTES& privilege :
-       std::span(privileges->Privileges, privileges->PrivilegeCount))
-    privilege.Attributes = SE_PRIVILEGE_REMOVED;
-  if (!AdjustTokenPrivileges(token, FALSE, privileges, 0, nullptr, nullptr))
-    return make_win32_error("cannot remove the privileges");
-  return {};
-}
-
-}  // namespace
 
 Result<> confine_proxy_process() {
   PROCESS_MITIGATION_CHILD_PROCESS_POLICY child_policy{};
@@ -28,7 +12,7 @@ Result<> confine_proxy_process() {
   TOCSIN_ASSIGN_OR_RETURN(
       token, open_process_token(GetCurrentProcess(),
                                 TOKEN_QUERY | TOKEN_ADJUST_PRIVILEGES | TOKEN_ADJUST_DEFAULT));
-  TOCSIN_RETURN_IF_ERROR(remove_privileges(to_handle(token)));
+  TOCSIN_RETURN_IF_ERROR(remove_privileges(to_handle(token), /*kept_names=*/{}));
   return set_low_integrity(to_handle(token));
 }
 

@@ -53,17 +53,44 @@ Result<LocalMemory<void>> derive_registry_capability() {
   return LocalMemory<void>(*capability_sids);
 }
 
+// Runs `function` as the user of `token`, unless that is null.
+template <typename Function>
+auto run_as_user(const FileDescriptor* token, const Function& function) -> decltype(function()) {
+  if (token == nullptr) return function();
+  if (!ImpersonateLoggedOnUser(to_handle(*token)))
+    return make_win32_error("cannot impersonate a replica");
+  const std::shared_ptr<void> impersonation(nullptr, [](void* /*unused*/) {
+    if (!RevertToSelf()) std::abort();
+  });
+  return function();
+}
+
+// Unlike its user's SID, this is in no other program's token.
+Result<std::string> read_logon_sid(const FileDescriptor& token) {
+  TOCSIN_ASSIGN_OR_RETURN(information, read_token_information(to_handle(token), TokenLogonSid));
+  const auto* groups = reinterpret_cast<TOKEN_GROUPS*>(information.get());
+  if (groups->GroupCount == 0) return make_error("the replicas' token has no logon SID");
+  return format_sid(groups->Groups[0].Sid);
+}
+
 // An AppContainer needs access both as its user and as its package.
-std::string make_shared_sddl(const std::string& package_sid, bool is_writable) {
+std::string make_shared_sddl(const std::string& user_sid, const std::string& package_sid,
+                             bool is_writable) {
   return fmt::format(
       "D:P(A;OICI;GA;;;SY)(A;OICI;GA;;;BA)(A;OICI;GA;;;{})(A;OICI;{};;;{})S:(ML;OICI;NW;;;{})",
-      get_user_sid(), is_writable ? "GRGWGXSD" : "GRGX", package_sid, is_writable ? "LW" : "ME");
+      user_sid, is_writable ? "GRGWGXSD" : "GRGX", package_sid, is_writable ? "LW" : "ME");
 }
 
 class AppContainer final : public Confinement {
  public:
+  explicit AppContainer(std::shared_ptr<const FileDescriptor> user_token)
+      : user_token_(std::move(user_token)) {}
   ~AppContainer() override {
-    if (!profile_name_.empty()) delete_profile(profile_name_);
+    if (profile_name_.empty()) return;
+    std::ignore = run_as_user(user_token_.get(), [this] {
+      delete_profile(profile_name_);
+      return Result<>();
+    });
   }
 
   Result<LaunchedProcess> launch_confined(LaunchOptions options,
@@ -82,7 +109,7 @@ class AppContainer final : public Confinement {
     TOCSIN_ASSIGN_OR_RETURN(
         base_token,
         open_process_token(GetCurrentProcess(), TOKEN_ALL_ACCESS).and_then(restrict_token));
-    options.token = to_handle(base_token);
+    options.token = to_handle(user_token_ ? *user_token_ : base_token);
     options.desktop = desktop_name;
     options.limits.BasicLimitInformation = {
         .LimitFlags = JOB_OBJECT_LIMIT_ACTIVE_PROCESS | JOB_OBJECT_LIMIT_JOB_MEMORY,
@@ -97,44 +124,38 @@ class AppContainer final : public Confinement {
     return launched;
   }
 
+  // Loopback connects only sockets of one package, and a socket keeps its creator's identity.
   Result<FileDescriptor> connect_socket(Protocol protocol, const SocketAddress& address) override {
-    return open_as_replica([&] { return start_connect(protocol, address); });
+    return run_as_user(&token_, [&] { return start_connect(protocol, address); });
   }
 
   Result<FileDescriptor> open_tcp_listener(const SocketAddress& address) override {
-    return open_as_replica([&] { return open_listener(Protocol::Tcp, address); });
+    return run_as_user(&token_, [&] { return open_listener(Protocol::Tcp, address); });
   }
 
  private:
-  // Loopback connects only sockets of one package, and a socket keeps its creator's identity.
-  Result<FileDescriptor> open_as_replica(
-      const std::function<Result<FileDescriptor>()>& create_socket) {
-    if (!ImpersonateLoggedOnUser(to_handle(token_)))
-      return make_win32_error("cannot impersonate a replica");
-    const std::shared_ptr<void> impersonation(nullptr, [](void* /*unused*/) {
-      if (!RevertToSelf()) std::abort();
-    });
-    return create_socket();
-  }
-
   Result<> prepare_resources(const ConfinementPolicy& policy) {
     // The name repeats, so that the profiles of killed workers do not accumulate.
     profile_name_ = to_utf16(
         "tocsin.replica." + compute_sha256(policy.image_directory.string()).to_hex().substr(0, 32));
-    TOCSIN_ASSIGN_OR_RETURN(package_sid, create_profile(profile_name_));
+    TOCSIN_ASSIGN_OR_RETURN(user_sid, user_token_ ? read_logon_sid(*user_token_) : get_user_sid());
+    user_sid_ = user_sid;
+    // A profile belongs to the user who creates it.
+    const auto create_own_profile = [this] { return create_profile(profile_name_); };
+    TOCSIN_ASSIGN_OR_RETURN(package_sid, run_as_user(user_token_.get(), create_own_profile));
     package_sid_ = package_sid;
     TOCSIN_ASSIGN_OR_RETURN(filters,
                             block_package_traffic(parse_sid(package_sid).get(), policy.ports));
     resources_.push_back(std::move(filters));
-    TOCSIN_RETURN_IF_ERROR(set_tree_security(policy.image_directory,
-                                             make_shared_sddl(package_sid, /*is_writable=*/false)));
+    TOCSIN_RETURN_IF_ERROR(set_tree_security(
+        policy.image_directory, make_shared_sddl(user_sid, package_sid, /*is_writable=*/false)));
     return set_tree_security(policy.work_directory,
-                             make_shared_sddl(package_sid, /*is_writable=*/true));
+                             make_shared_sddl(user_sid, package_sid, /*is_writable=*/true));
   }
 
   // Returns the name for STARTUPINFO.
   Result<std::string> create_desktop() {
-    SecurityAttributes attributes(make_shared_sddl(package_sid_, /*is_writable=*/true));
+    SecurityAttributes attributes(make_shared_sddl(user_sid_, package_sid_, /*is_writable=*/true));
     const std::string name = fmt::format("tocsin-{:x}", generate_random_uint64());
     const HWINSTA station =
         CreateWindowStationA(name.c_str(), CWF_CREATE_ONLY, GENERIC_ALL, attributes.get());
@@ -185,6 +206,8 @@ class AppContainer final : public Confinement {
                       package_sid, integrity_sid, capability_count);
   }
 
+  std::shared_ptr<const FileDescriptor> user_token_;  // Null for this process's user.
+  std::string user_sid_;
   std::wstring profile_name_;
   std::string package_sid_;
   std::vector<std::shared_ptr<void>> resources_;
@@ -193,6 +216,17 @@ class AppContainer final : public Confinement {
 
 }  // namespace
 
-std::unique_ptr<Confinement> make_app_container() { return std::make_unique<AppContainer>(); }
+std::unique_ptr<Confinement> make_app_container() { return make_app_container_for_user(nullptr); }
+
+std::unique_ptr<Confinement> make_app_container_for_user(
+    std::shared_ptr<const FileDescriptor> token) {
+  return std::make_unique<AppContainer>(std::move(token));
+}
+
+// "CreateProcessAsUserW" names the first two.
+Result<> remove_unneeded_privileges(HANDLE token) {
+  return remove_privileges(token, {"SeAssignPrimaryTokenPrivilege", "SeIncreaseQuotaPrivilege",
+                                   "SeImpersonatePrivilege", "SeChangeNotifyPrivilege"});
+}
 
 }  // namespace tocsin

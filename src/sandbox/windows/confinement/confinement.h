@@ -36,6 +36,12 @@ using ConfinementFactory = std::function<std::unique_ptr<Confinement>()>;
 
 // A less privileged AppContainer in a job, on its own desktop, behind network filters.
 [[nodiscard]] std::unique_ptr<Confinement> make_app_container();
+// The same for the user of `token`, instead of this process's.
+[[nodiscard]] std::unique_ptr<Confinement> make_app_container_for_user(
+    std::shared_ptr<const FileDescriptor> token);
+
+// Leaves `token` only the privileges that those need.
+[[nodiscard]] Result<> remove_unneeded_privileges(HANDLE token);
 
 // Enforces nothing. It is the control of the self-test.
 [[nodiscard]] std::unique_ptr<Confinement> make_null_confinement();
