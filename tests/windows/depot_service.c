@@ -142,6 +142,9 @@ int main(int argument_count, char** arguments) {
   if (argument_count < 2 || WSAStartup(MAKEWORD(2, 2), &winsock) != 0) return 2;
   if (argument_count > 2) mode = arguments[2];
   if (argument_count > 3) second_port = atoi(arguments[3]);
+  if (getenv("STARTUP_WAIT_COUNT") != NULL) {
+    for (int count = atoi(getenv("STARTUP_WAIT_COUNT")); count > 0; --count) Sleep(0);
+  }
   if (is_mode("tls")) {
     tls_context = SSL_CTX_new(TLS_server_method());
     if (SSL_CTX_use_certificate_chain_file(tls_context, get_utf8_argument(3)) != 1 ||

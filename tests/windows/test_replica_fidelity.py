@@ -73,18 +73,17 @@ def test_changed_file_does_not_end_screening(cluster, service_directory, change)
     assert_is_blocked(receiver, make_overflow(b"R", b"h"))
 
 
-@pytest.mark.parametrize("mode", ["queue", "sleep"])
-def test_overflow_in_a_worker_that_polls_its_queue_is_proved(cluster, mode):
+@pytest.mark.parametrize("mode, wait_count", [("queue", 0), ("sleep", 0), ("queue", 600)])
+def test_overflow_in_a_worker_that_polls_its_queue_is_proved(cluster, mode, wait_count):
     host = cluster.hosts[0]
-    add_service(host, mode)
+    add_service(host, mode, environment=[f"STARTUP_WAIT_COUNT={wait_count}"])
     start_and_assert_can_verify(cluster, host)
     exchange(host, make_overflow(b"R"))
     assert_is_proved(host)
     wait_until(lambda: exchange(host, b"#\n"))
     # As on Linux, screening waits for work after a reply once a variant has passed it.
-    start_count = len(host.read_events("service_started"))
     if exchange(host, make_overflow(b"R", b"h")):
-        wait_until(lambda: len(host.read_events("service_started")) > start_count)
+        wait_until(lambda: len(host.read_events("service_started")) == 3)
     assert_is_blocked(host, make_overflow(b"R", b"i"))
     assert exchange(host, b"Rbenign\n") == b"0\n"
 
