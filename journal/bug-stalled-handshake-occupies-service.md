@@ -8,6 +8,6 @@ Found by a model tester at 847119f8.
 
 **Fix.** The guard closes that connection if the client's handshake is incomplete after 1 s, and connects again if it completes.
 
-**Cost.** Such a client can occupy a worker for 1 s, which the service sees as an empty session.
+**Cost.** Such a client can occupy a worker for 1 s, which the service sees as a failed handshake.
 
 **Test.** `test_stalled_handshake_releases_a_serial_service_and_can_still_complete`.

@@ -169,6 +169,7 @@ Stream Stream::create_client(const ProtocolOffer& offer) {
 
 Stream Stream::connect_with_offer(const ProtocolOffer& offer) {
   Stream stream = create_client(offer);
+  stream.withholds_finished_ = true;
   stream.advance_handshake();
   return stream;
 }
@@ -273,8 +274,14 @@ void Stream::end_output() {
   if (is_established_ && error_.empty() && SSL_shutdown(connection_.get()) < 0) ERR_clear_error();
 }
 
+bool Stream::is_finished_withheld() const {
+  char first_byte = 0;
+  return withholds_finished_ && error_.empty() &&
+         SSL_get_finished(connection_.get(), &first_byte, sizeof(first_byte)) > 0;
+}
+
 Bytes Stream::take_ciphertext() {
-  if (!connection_) return {};
+  if (!connection_ || is_finished_withheld()) return {};
   BIO* const output = SSL_get_wbio(connection_.get());
   Bytes ciphertext(BIO_ctrl_pending(output), '\0');
   if (ciphertext.empty()) return ciphertext;

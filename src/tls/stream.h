@@ -51,7 +51,8 @@ class Stream {
   // Does not authenticate the server, so it is only for private ports of this host.
   // `tickets` must outlive the stream.
   [[nodiscard]] static Stream connect(const ClientRequest& request, TicketCache* tickets = nullptr);
-  // Lets the server choose among several application protocols.
+  // Lets the server choose among several application protocols. The flight with the Finished
+  // message is withheld until release_finished, so the server's handshake is not complete before.
   [[nodiscard]] static Stream connect_with_offer(const ProtocolOffer& offer);
 
   // Null unless the handshake has paused.
@@ -59,6 +60,9 @@ class Stream {
   // An empty name selects none. The next advance_handshake continues.
   void select_protocol(Bytes name) { negotiation_->choice = std::move(name); }
   [[nodiscard]] Bytes get_application_protocol() const;
+
+  [[nodiscard]] bool is_finished_withheld() const;
+  void release_finished() { withholds_finished_ = false; }
 
   void add_ciphertext(ByteView ciphertext);
   void advance_handshake();
@@ -97,6 +101,7 @@ class Stream {
   std::string error_;
   bool is_established_ = false;
   bool has_offered_ticket_ = false;
+  bool withholds_finished_ = false;
   bool has_written_plaintext_ = false;
   bool has_received_close_notify_ = false;
 };

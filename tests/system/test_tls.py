@@ -144,6 +144,31 @@ def test_stalled_handshake_releases_a_serial_service_and_can_still_complete(crea
         assert not host.read_events("service_stopped")
 
 
+@pytest.mark.parametrize("version", [ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3])
+def test_stalled_handshake_discards_no_greeting(create_cluster, version):
+    (host,) = cluster = create_cluster(1)
+    add_tls_service(host, "sigpipe", "numbered")
+    cluster.start()
+    context = ssl.create_default_context(cafile=host.directory / "tls/certificate.pem")
+    context.set_alpn_protocols(["h2"])
+    context.maximum_version = version
+    input_buffer, output_buffer = ssl.MemoryBIO(), ssl.MemoryBIO()
+    stream = context.wrap_bio(input_buffer, output_buffer, server_hostname="depot.test")
+    with socket.create_connection(("127.0.0.1", host.port), 30) as connection:
+
+        def read_record():
+            with contextlib.suppress(ssl.SSLWantReadError):
+                return stream.read()
+            connection.sendall(output_buffer.read())
+            input_buffer.write(connection.recv(65536))
+            return None
+
+        assert read_record() is None  # Sends only the ClientHello.
+        assert send_command(host, b"request", greeting=b"1 hello\n") == b"depot.test None"
+        assert wait_until(read_record).startswith(b"2 ")
+        assert not host.read_events("service_stopped")
+
+
 def test_handshake_waits_for_a_late_service_like_other_input(create_cluster):
     (host,) = cluster = create_cluster(1)
     add_tls_service(host, "late")

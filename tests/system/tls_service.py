@@ -2,11 +2,12 @@
 
 proxy expects a PROXY header, h2 supports only that protocol, and late accepts only after SIGUSR1.
 sigpipe serves one client at a time, and ends when it writes to a connection that was reset.
-tls13 refuses earlier versions.
+tls13 refuses earlier versions. numbered counts the greetings.
 """
 
 import contextlib
 import hashlib
+import itertools
 import signal
 import socket
 import ssl
@@ -23,6 +24,7 @@ context.sni_callback = lambda connection, name, _: setattr(connection, "requeste
 if "tls13" in options:
     context.minimum_version = ssl.TLSVersion.TLSv1_3
 endings = []
+greeting_numbers = itertools.count(1)
 
 
 def answer_command(connection, reader, command, *arguments):
@@ -49,6 +51,8 @@ def serve_client(plain_connection):
         context.wrap_socket(plain_connection, True, suppress_ragged_eofs=False) as connection,
         connection.makefile("rb") as reader,
     ):
+        if "numbered" in options:
+            connection.sendall(b"%d " % next(greeting_numbers))
         connection.sendall(b" ".join([b"hello", *header.split()[2:3]]) + b"\n")
         while (words := reader.readline().split()) and words != [b"quit"]:
             if words == [b"vanish"]:

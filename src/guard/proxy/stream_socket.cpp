@@ -54,7 +54,9 @@ void StreamSocket::start_tls(tls::Stream stream, WorkerThreads& workers, ByteVie
 }
 
 void StreamSocket::continue_handshake(std::span<char> buffer) {
-  if (!is_readable() || tls_->is_established() || get_pending_offer() != nullptr) return;
+  if (!is_readable() || tls_->is_established() || is_finished_withheld() ||
+      get_pending_offer() != nullptr)
+    return;
   const ByteView ciphertext = receive_from_socket(buffer);
   tls_->add_ciphertext(ciphertext);
   if (!ciphertext.empty()) return start_handshake_step();
@@ -64,6 +66,18 @@ void StreamSocket::continue_handshake(std::span<char> buffer) {
 void StreamSocket::select_protocol(Bytes name) {
   tls_->select_protocol(std::move(name));
   start_handshake_step();
+}
+
+void StreamSocket::release_finished() {
+  if (!is_finished_withheld()) return;
+  tls_->release_finished();
+  send_to_socket(tls_->take_ciphertext());
+}
+
+void StreamSocket::discard_ciphertext(std::span<char> buffer) {
+  std::ignore = receive_from_socket(buffer);
+  state_.may_have_plaintext = false;
+  state_.has_input_ended = state_.has_socket_input_ended;
 }
 
 // Only handshake_step_ and a running task own the stream, so the completion finds it expired if the

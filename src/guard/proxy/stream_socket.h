@@ -37,6 +37,11 @@ class StreamSocket {
     return tls_ ? tls_->get_pending_offer() : nullptr;
   }
   void select_protocol(Bytes name);
+  // See tls::Stream::connect_with_offer.
+  [[nodiscard]] bool is_finished_withheld() const { return tls_ && tls_->is_finished_withheld(); }
+  void release_finished();
+  // Reads without decrypting, so no later input can be received.
+  void discard_ciphertext(std::span<char> buffer);
 
   // Reads at most once. The result is empty if nothing is available or the input has ended.
   [[nodiscard]] ByteView receive(std::span<char> buffer);

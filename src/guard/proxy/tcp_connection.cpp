@@ -124,6 +124,7 @@ bool TcpConnection::accept_client_stream() {
     service_.screening.get_flood_control().handshake_delay.add_latency(
         current_time - inspector_.get_session().start_time, current_time);
     inspector_.get_session().tls = client_.get_tls()->get_parameters();
+    backend_.release_finished();
     phase_ = backend_.is_open() ? Phase::Relaying : choose_first_phase();
     return true;
   }

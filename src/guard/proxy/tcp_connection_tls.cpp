@@ -43,6 +43,12 @@ tl::expected<Bytes, TcpConnection::WaitReason> TcpConnection::negotiate_protocol
     if (reason != WaitReason::None && (backend_.is_open() || !can_guess))
       return tl::unexpected(reason);
   }
+  // The client is not at fault if the reduced offer fails, so that handshake is completed.
+  if (is_offer_reduced_ && backend_.is_finished_withheld() &&
+      backend_.get_tls()->get_application_protocol().empty())
+    backend_.release_finished();
+  if (backend_.is_finished_withheld())
+    return record_protocol_choice(offer, backend_.get_tls()->get_application_protocol());
   if (backend_.is_in_handshake()) {
     if (backend_.is_readable()) resume_timer_.start();
     return tl::unexpected(WaitReason::Backend);
@@ -65,8 +71,9 @@ tl::expected<Bytes, TcpConnection::WaitReason> TcpConnection::negotiate_protocol
 // After a complete handshake, a reset would raise SIGPIPE in a service that sends a greeting or
 // close_notify. So its output is read to the end.
 bool TcpConnection::close_unused_backend() {
-  if (backend_.is_in_handshake() || backend_.get_tls() == nullptr ||
-      !backend_.get_tls()->is_established()) {
+  if (!backend_.is_finished_withheld() &&
+      (backend_.is_in_handshake() || backend_.get_tls() == nullptr ||
+       !backend_.get_tls()->is_established())) {
     backend_.abort();
     return true;
   }
@@ -74,7 +81,11 @@ bool TcpConnection::close_unused_backend() {
   if (!backend_.has_output_ended()) close_deadline_ = current_time + kUnusedCloseTimeout;
   backend_.flush();
   backend_.end_output();
-  std::ignore = backend_.receive(get_buffer());
+  if (backend_.is_finished_withheld()) {
+    backend_.discard_ciphertext(get_buffer());
+  } else {
+    std::ignore = backend_.receive(get_buffer());
+  }
   if (!backend_.has_input_ended() && current_time < close_deadline_) {
     resume_timer_.start(backend_.is_readable() ? Duration() : close_deadline_ - current_time);
     return false;
