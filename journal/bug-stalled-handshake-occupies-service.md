@@ -11,3 +11,5 @@ Found by a model tester at 847119f8.
 **Cost.** Such a client can occupy a worker for 1 s, which the service sees as a failed handshake.
 
 **Test.** `test_stalled_handshake_releases_a_serial_service_and_can_still_complete`.
+Its second client now ends with `close_notify`. Without it the test failed now and then: the service's alert to the closed
+client is reset, which raises SIGPIPE in that service on a direct connection too.

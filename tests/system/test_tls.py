@@ -60,6 +60,15 @@ def send_command(host, command, **options):
         return reader.readline().strip()
 
 
+def send_request_and_close_notify(host, **options):
+    """Without close_notify, the service's alert is reset, so `sigpipe` ends it even unguarded."""
+    with connect(host, **options) as (connection, reader):
+        connection.sendall(b"request\n")
+        reply = reader.readline().strip()
+        connection.unwrap()
+        return reply
+
+
 @pytest.fixture
 def host(create_cluster):
     (host,) = cluster = create_cluster(1)
@@ -137,7 +146,7 @@ def test_stalled_handshake_releases_a_serial_service_and_can_still_complete(crea
             return None
 
         assert read_record() is None  # Sends only the ClientHello.
-        assert send_command(host, b"request", protocols=["h2"]) == b"depot.test h2"
+        assert send_request_and_close_notify(host, protocols=["h2"]) == b"depot.test h2"
         assert wait_until(read_record) == b"hello\n"
         stream.write(b"request\n")
         assert wait_until(read_record) == b"depot.test h2\n"
@@ -164,7 +173,7 @@ def test_stalled_handshake_discards_no_greeting(create_cluster, version):
             return None
 
         assert read_record() is None  # Sends only the ClientHello.
-        assert send_command(host, b"request", greeting=b"1 hello\n") == b"depot.test None"
+        assert send_request_and_close_notify(host, greeting=b"1 hello\n") == b"depot.test None"
         assert wait_until(read_record).startswith(b"2 ")
         assert not host.read_events("service_stopped")
 
