@@ -82,14 +82,3 @@ def test_replica_of_a_root_service_gets_no_late_private_file(start_hosts, tmp_pa
     (package_directory / "session.key").touch(0o600)
     (package_directory / "session.key").write_text(SECRET)
     assert SECRET not in host.query("service", "test", "toy")["reply"]
-
-
-@requires_root
-def test_service_behind_setpriv_gets_a_replica(create_cluster):
-    (host,) = cluster = create_cluster(1)
-    wrapper = ["setpriv", "--reuid=65534", "--regid=65534", "--clear-groups"]
-    command = [*wrapper, "/usr/bin/python3", "-m", "http.server", "-b", "127.0.0.1", "{port}"]
-    host.add_service(name="web", listen=host.listen, command=command, working_directory="/usr/share")
-    cluster.start()
-    status = wait_for_service(host, lambda status: status["can_verify"] or status["verification_error"])
-    assert status["can_verify"]

@@ -111,6 +111,17 @@ std::optional<ProcessEnd> ServiceProcesses::observe_termination(const TaskEvent&
   return std::nullopt;
 }
 
+bool ServiceProcesses::discard_port_probe() {
+  if (server_id_ == 0 || is_terminating_ || passed_check_count_ >= kMinServerCheckCount ||
+      has_listener())
+    return false;
+  server_id_ = 0;
+  server_executable_.clear();
+  has_listened_ = false;
+  outage_time_ = get_current_time();
+  return true;
+}
+
 void ServiceProcesses::handle_crash() {
   is_ending_by_crash_ = true;
   termination_time_ = get_current_time();

@@ -42,6 +42,8 @@ class ServiceProcesses {
   // The task has left task_ids. Returns the end of the run, if it has come.
   [[nodiscard]] std::optional<ProcessEnd> observe_termination(const TaskEvent& event,
                                                               bool has_faulted);
+  // Call before an execve. Returns true if the supposed server runs, but has only tested the port.
+  [[nodiscard]] bool discard_port_probe();
   // Updates get_outage_time if kCheckInterval has passed.
   void check_listener();
 

@@ -419,6 +419,7 @@ void ServiceRun::handle_seccomp_stop(int task_id, const Registers& registers) {
     if (packet_info_ && registers.orig_rax != SYS_recvfrom)
       packet_info_->observe_call(task_id, registers);
   } else if (auto call = read_exec_call(task_id, registers)) {
+    if (processes_.discard_port_probe()) resume_startup();
     if (!is_ready_) return recorder_.record_exec_call(task_id, *call);
     exec_calls_by_task_[task_id] = {read_task_link(task_id, "exe"), call->path, call->arguments};
     report_event_(

@@ -178,6 +178,17 @@ Result<> Sandbox::advance_teardown() {
   return {};
 }
 
+// False after a launcher has only tested the port. A descriptor that cannot be inspected counts.
+bool Sandbox::has_private_socket() {
+  for (const auto& [task_id, task] : tasks_.get_tasks()) {
+    for (const int descriptor : list_task_descriptors(task_id)) {
+      const FileDescriptor file = duplicate_task_descriptor(task_id, task.process_id, descriptor);
+      if (!file.is_valid() || replica_.port->is_private_socket(file.get())) return true;
+    }
+  }
+  return false;
+}
+
 Result<> Sandbox::advance_startup() {
   while (const auto event = tasks_.poll_event(context_.event_generation))
     handle_startup_event(*event);
@@ -192,7 +203,9 @@ Result<> Sandbox::advance_startup() {
   const bool may_be_ready =
       replica_.listen_time &&
       get_current_time() >= *replica_.listen_time + context_.spec.settings.startup_delay;
-  if (auto waits = may_be_ready ? scan_tasks() : std::nullopt) {
+  auto waits = may_be_ready ? scan_tasks() : std::nullopt;
+  // Without a timer, no later listener can open.
+  if (waits && (waits->empty() || has_private_socket())) {
     replica_.waits = std::move(*waits);
     state_ = State::Freezing;
     for (const auto& [task_id, task] : tasks_.get_tasks()) {

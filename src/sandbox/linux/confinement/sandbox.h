@@ -125,6 +125,7 @@ class Sandbox {
 
   [[nodiscard]] Result<> restore_replica();
   [[nodiscard]] Result<> advance_teardown();
+  [[nodiscard]] bool has_private_socket();
   [[nodiscard]] Result<> advance_startup();
   void handle_startup_event(const TaskEvent& event);
   void observe_startup_syscall(int task_id);

@@ -1,5 +1,6 @@
 #include "sandbox/linux/confinement/syscall_emulation.h"
 
+#include <sys/prctl.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
@@ -56,12 +57,17 @@ std::int64_t write_ids(int task_id, const Registers& registers, const IdSet& ids
 
 std::optional<std::int64_t> run_credential_syscall(int task_id, const Registers& registers,
                                                    EmulatedCredentials& credentials) {
-  auto& [user_ids, group_ids, groups, session_id] = credentials;
+  auto& [user_ids, group_ids, groups, session_id, keeps_capabilities] = credentials;
   const IdSet arguments = {static_cast<std::uint32_t>(registers.rdi),
                            static_cast<std::uint32_t>(registers.rsi),
                            static_cast<std::uint32_t>(registers.rdx)};
   const bool is_privileged = user_ids[kEffective] == 0;
+  // setpriv changes its user before its groups. Daemons check that root's IDs cannot be regained.
+  const bool can_set_group = is_privileged || (keeps_capabilities && group_ids[kEffective] == 0);
   switch (registers.orig_rax) {
+    case SYS_prctl:
+      if (arguments[0] == PR_SET_KEEPCAPS) keeps_capabilities = is_privileged && arguments[1] != 0;
+      return std::nullopt;
     case SYS_getuid:
       return user_ids[kReal];
     case SYS_getgid:
@@ -77,15 +83,15 @@ std::optional<std::int64_t> run_credential_syscall(int task_id, const Registers&
     case SYS_setuid:
       return set_single_id(user_ids, arguments[0], is_privileged);
     case SYS_setgid:
-      return set_single_id(group_ids, arguments[0], is_privileged);
+      return set_single_id(group_ids, arguments[0], can_set_group);
     case SYS_setreuid:
       return set_real_and_effective_ids(user_ids, arguments[0], arguments[1], is_privileged);
     case SYS_setregid:
-      return set_real_and_effective_ids(group_ids, arguments[0], arguments[1], is_privileged);
+      return set_real_and_effective_ids(group_ids, arguments[0], arguments[1], can_set_group);
     case SYS_setresuid:
       return set_ids(user_ids, arguments, is_privileged);
     case SYS_setresgid:
-      return set_ids(group_ids, arguments, is_privileged);
+      return set_ids(group_ids, arguments, can_set_group);
     case SYS_setsid: {
       const std::string process_ids = "0\t" + read_status_field(task_id, "NStgid");
       return session_id = std::atoi(process_ids.c_str() + process_ids.rfind('\t'));
@@ -95,7 +101,7 @@ std::optional<std::int64_t> run_credential_syscall(int task_id, const Registers&
     case SYS_getsid:
       return session_id;
     case SYS_setgroups:
-      if (!is_privileged) return -EPERM;
+      if (!is_privileged && !keeps_capabilities) return -EPERM;
       groups = read_task_memory(task_id, registers.rsi,
                                 std::min(arguments[0], kMaxGroupCount) * kIdBytes);
       return 0;

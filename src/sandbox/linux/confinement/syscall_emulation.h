@@ -18,6 +18,7 @@ struct EmulatedCredentials {
   IdSet group_ids{};
   Bytes supplementary_groups;  // An array of gid_t.
   int session_id = 0;          // Also the process group. The real one stays that of the sandbox.
+  bool keeps_capabilities = false;  // PR_SET_KEEPCAPS, until execve.
 };
 
 // Both handle a Seccomp stop, and ignore other syscalls than their own.

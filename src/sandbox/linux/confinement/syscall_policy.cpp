@@ -218,7 +218,8 @@ SeccompPolicy make_common_policy() {
 
 }  // namespace
 
-bool is_signal_syscall(std::uint64_t number) {
+bool is_signal_syscall(std::uint64_t number, std::uint64_t first_argument) {
+  if (number == SYS_prctl) return static_cast<int>(first_argument) == PR_SET_PDEATHSIG;
   return std::ranges::any_of(
       kSignalSyscalls, [&](const auto& entry) { return std::cmp_equal(entry.first, number); });
 }
@@ -236,7 +237,10 @@ Result<SeccompProgram> compile_replica_policy(bool starts_as_root) {
   skip_process_changes(exceptions);
   exceptions.add_rules(starts_as_root ? kTraceSyscall : SyscallAction::return_error(0),
                        kCredentialChangeSyscalls);
-  if (starts_as_root) exceptions.add_rules(kTraceSyscall, kCredentialQuerySyscalls);
+  if (starts_as_root) {
+    exceptions.add_rules(kTraceSyscall, kCredentialQuerySyscalls);
+    exceptions.add_rule(kTraceSyscall, SYS_prctl, {{0, Condition::MaskedEqual, PR_SET_KEEPCAPS}});
+  }
   exceptions.deny_tracing_bypasses();
   TOCSIN_ASSIGN_OR_RETURN(exception_program, exceptions.compile());
   program.append_filters(exception_program);

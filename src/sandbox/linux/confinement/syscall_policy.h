@@ -11,7 +11,7 @@ inline constexpr std::uint32_t kOwnFilterMarker = 0x746f6373;
 
 // These stop a replica only for SIGKILL, which the replay must tell from one that comes from
 // outside.
-[[nodiscard]] bool is_signal_syscall(std::uint64_t number);
+[[nodiscard]] bool is_signal_syscall(std::uint64_t number, std::uint64_t first_argument);
 
 // For a sandbox's init process and its replicas. Those of a service that starts as root can call
 // chroot, and stop at the calls that EmulatedCredentials answers.

@@ -44,7 +44,8 @@ void TaskTable::apply_event(const TaskEvent& event) {
   } else if (event.is_task_creation()) {
     add_task(event);
   } else if (event.kind == TaskEventKind::Exec) {
-    const EmulatedCredentials credentials = tasks_[event.value].credentials;
+    EmulatedCredentials credentials = tasks_[event.value].credentials;
+    credentials.keeps_capabilities = false;
     tasks_.erase(event.value);  // A thread that executes a program takes over its leader's ID.
     tasks_[event.task_id] = {.process_id = event.task_id, .credentials = credentials};
   }

@@ -78,7 +78,7 @@ std::optional<ReplayOutcome> ViolationMonitor::observe_syscall(int task_id) {
   auto registers = read_registers(task_id);
   if (!registers) return std::nullopt;
   sandbox_.observe_syscall(task_id, *registers);
-  has_service_sent_kill_ |= is_signal_syscall(registers->orig_rax);
+  has_service_sent_kill_ |= is_signal_syscall(registers->orig_rax, registers->rdi);
   const std::uint64_t allocation_bytes = read_shared_allocation_bytes(task_id, *registers);
   if (auto outcome = check_memory_limit(allocation_bytes)) return outcome;
   shared_bytes_ += round_up_to_page(allocation_bytes);
