@@ -6,6 +6,7 @@ import io
 import os
 import shutil
 import signal
+import time
 import socket
 
 import pytest
@@ -139,6 +140,32 @@ def test_saved_witnesses_do_not_open_a_host_that_starts_alone_with_a_larger_rost
     assert pilot.get_status()["lease"]["state"] == "no_quorum"
     cluster.start(others)
     pilot.wait_until_serving()
+
+
+def test_previous_witnesses_do_not_reopen_a_host_after_its_pause(create_cluster):
+    pilot, *others = cluster = create_cluster(5)
+    for host in cluster:
+        host.add_toy(FREIGHT)
+    rows = read_inventory(cluster)
+    roster_path = cluster.directory / "roster.signed"
+    os.replace(sign_roster(cluster, rows[:1], options=["--allow-removals", 4]), roster_path)
+    cluster.start([pilot])
+    os.replace(sign_roster(cluster, rows), roster_path)
+    pilot.run("config", "reload")
+    pilot.send_signal(signal.SIGSTOP)
+    resume_time = time.monotonic() + 4  # The pause must outlast the lease.
+    cluster.start(others)
+    freight.send_trigger(others[0])
+    for host in others:
+        host.wait_for_filter_count()
+    for host in others:
+        host.stop()
+    wait_until(lambda: time.monotonic() > resume_time)
+    pilot.send_signal(signal.SIGCONT)
+    pilot.wait_for_status(lambda status: status["lease"]["state"] == "no_quorum")
+    cluster.start(others)
+    pilot.wait_until_serving()
+    assert pilot.get_service_status()["filter_count"] == 1
 
 
 def test_host_that_moves_to_another_site_leaves_the_directives_of_the_old_one(create_cluster):

@@ -234,6 +234,7 @@ void Lease::dispatch_site_datagram(HostIndex sender, Datagram& datagram) {
 }
 
 void Lease::detect_lapse() {
+  if (get_time() - kLeaseDuration >= tick_time_) state_.table.handle_pause();
   if (!context_.is_lease_open || get_time() < deadline_) return;
   ++context_.counters.lease_lapse_count;
   close_lease();

@@ -127,6 +127,10 @@ bool WitnessTable::advance_handover() {
   return true;
 }
 
+void WitnessTable::handle_pause() {
+  if (!has_had_quorum_ && committees_.size() > 1) committees_.back().needs_serving_witness = true;
+}
+
 bool WitnessTable::is_handover_overdue() const {
   return !has_had_quorum_ && get_committees().size() > 1 &&
          context_.current_time >= handover_start_time_ + kHandoverConfirmation;

@@ -70,6 +70,8 @@ class WitnessTable {
   void set_committee(const Committee& committee);
   // Ends the handover when it is due. Returns whether entries were removed.
   bool advance_handover();
+  // Call when this host has not run for a whole lease. That affects a handover as a restart does.
+  void handle_pause();
   // True while only the previous committee has ever given a quorum, from 10 s after the change.
   [[nodiscard]] bool is_handover_overdue() const;
   // Until the entries change, each witness of `cell` counts whether or not half of them do.
