@@ -15,3 +15,5 @@
   recreated, and a mount added later, are also covered only after the kernel's notification.
 - **Test.** `tests/system/test_local_access.py`: replaced and added files, the symlink, the bind mount and the guard's
   peer.
+- **Expected failure.** `test_service_cannot_read_a_replaced_configuration_in_a_shared_directory` in
+  `tests/system/test_private_files.py`.

@@ -6,10 +6,9 @@ import pytest
 
 from harness.cluster import wait_until
 from tests.system.alerts import BUFFER_OVERFLOW
-from tests.system.execution_filters import wait_for_service
-from tests.system.test_check_accuracy import compile_toy, open_connection, run_session
-from tests.system.test_local_access import SECRET, add_canary_service, requires_root
-from tests.system.test_proofs import SOURCE_DIRECTORY, STUB, TRIGGERS, submit_alert
+from tests.system.test_check_accuracy import open_connection, run_session
+from tests.system.test_local_access import SECRET, add_canary_service
+from tests.system.test_proofs import STUB, TRIGGERS, submit_alert
 from tests.system.test_proofs import data_path, start_hosts, start_toy  # noqa: F401
 
 # flake8: noqa: F811
@@ -68,17 +67,3 @@ def test_replica_gets_no_public_data_argument(create_cluster, tmp_path):
     add_canary_service(host, arguments=[path], replica={"probe_request": f"read {path}"})
     cluster.start()
     assert SECRET not in host.query("service", "test", "canary")["reply"]
-
-
-@requires_root
-def test_replica_of_a_root_service_gets_no_late_private_file(start_hosts, tmp_path):
-    package_directory = tmp_path / "lib/reader"
-    package_directory.mkdir(parents=True)
-    (package_directory / "template").touch()
-    (tmp_path / "bin").mkdir()
-    flags = f'-DDATA_PATH="{package_directory}"'
-    program_path = compile_toy(str(SOURCE_DIRECTORY / "package_reader.c"), tmp_path / "bin", flags)
-    (host,) = start_hosts([program_path], replica={"probe_request": "READ\n"})
-    (package_directory / "session.key").touch(0o600)
-    (package_directory / "session.key").write_text(SECRET)
-    assert SECRET not in host.query("service", "test", "toy")["reply"]

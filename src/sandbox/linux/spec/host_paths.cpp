@@ -169,7 +169,9 @@ std::optional<std::vector<Path>> list_copied_entries(const ReplicaSpec& spec,
   if (!is_owned_and_writable(spec, directory)) return std::nullopt;
   std::vector<Path> entries;
   if (!is_public(directory) && is_public(directory.parent_path())) return entries;
-  if (spec.user_id == 0) return std::nullopt;
+  // Root owns the system's packages too.
+  if (spec.user_id == 0 && is_within_any_directory(directory.native(), kPackageDirectories))
+    return std::nullopt;
   const std::set<std::string> data_paths = find_data_paths(directory);
   std::uint64_t total_bytes = 0;
   std::error_code error;

@@ -39,7 +39,7 @@ namespace tocsin {
 // A service can put data into a package directory of its own at any time, so replicas get copies of
 // its present entries. Returns those, except find_data_paths; a private directory among public
 // packages has none. Returns std::nullopt if the directory must be shared: it is another user's or
-// root's package, or it is large, or it has ELF files.
+// the system's package, or it is large, or it has ELF files.
 [[nodiscard]] std::optional<std::vector<Path>> list_copied_entries(const ReplicaSpec& spec,
                                                                    const Path& directory);
 
