@@ -198,8 +198,9 @@ def test_request_through_a_posix_message_queue_passes_screening(start_toy):
     assert run_session(host.port, b"N" + b"n" * 200) == [b"NOTE 200"]
 
 
-def test_variant_is_screened_behind_a_posix_queue_that_no_replica_reads(start_toy):
-    host = start_toy("message_queue.c", "-DPASS_TYPE=notify_other_program")
+@pytest.mark.parametrize("function_name", ["notify_other_program", "notify_beside_idle_thread"])
+def test_variant_is_screened_behind_a_posix_queue_that_no_replica_reads(start_toy, function_name):
+    host = start_toy("message_queue.c", f"-DPASS_TYPE={function_name}")
     raise_alert(host, b"L" + b"A" * 100)
     with contextlib.suppress(OSError):
         run_session(host.port, *[b"Lbox"] * 3, b"M" + b"B" * 200)

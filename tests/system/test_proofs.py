@@ -332,6 +332,14 @@ def test_full_posix_queue_refuses_a_send_in_a_replica_too(start_toy):
     assert "refuted" in submit_alert(host, b"job0001 " * 20, BUFFER_OVERFLOW)
 
 
+@pytest.mark.parametrize("access_mode", ["O_RDWR", "O_WRONLY"])
+@pytest.mark.parametrize("has_reader, expected", [(0, "verified"), (1, "refuted")])
+def test_threaded_replica_drains_only_an_unread_queue(start_toy, access_mode, has_reader, expected):
+    flags = f"-DACCESS_MODE={access_mode} -DHAS_READER={has_reader}"
+    (host,) = start_toy("queue_reporter.c", flags)
+    assert expected in submit_alert(host, b"A" * 120, BUFFER_OVERFLOW)
+
+
 def test_failed_login_raises_no_alert_through_the_replica_login(start_toy, data_path):
     data_path.write_text("admin livepassword")
     replica = {

@@ -141,8 +141,10 @@ bool LongLivedReplica::is_only_process(int process_id) const {
 bool LongLivedReplica::check_idle(int hop_count, bool has_unanswered_input) {
   // A task in a ptrace stop also looks blocked, so events are read after the scan.
   pollfd no_entry{.fd = -1};
-  const bool is_idle = scanner_.scan_tasks(hop_count, has_unanswered_input) &&
-                       !wait_for_activity(no_entry, {}) && !scanner_.skip_sleeps();
+  const bool is_idle =
+      scanner_.scan_tasks(hop_count, has_unanswered_input) && !wait_for_activity(no_entry, {}) &&
+      !scanner_.skip_sleeps() &&
+      (!scanner_.get_request_sleeps().empty() || !sandbox_.unblock_queue_senders());
   if (scanner_.take_new_long_sleep()) record_pending_sleep();
   if (!is_idle) check_round_limits();
   if (is_idle && get_round().outcome() != screening_wire::CLEAN &&

@@ -2,8 +2,10 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <mqueue.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
+#include <unistd.h>
 
 #include <algorithm>
 
@@ -40,6 +42,17 @@ bool wait_unless_interrupted(int descriptor, int interrupt_descriptor) {
   while (entries[0].revents == 0 && entries[1].revents == 0)
     poll_descriptors(entries, Duration::max());
   return entries[0].revents != 0;
+}
+
+// `queue` may be write-only.
+bool discard_queue_message(int queue) {
+  const FileDescriptor reader(
+      open(fmt::format("/proc/self/fd/{}", queue).c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  mq_attr attributes{};
+  if (syscall(SYS_mq_getsetattr, reader.get(), nullptr, &attributes) != 0) return false;
+  Bytes message(attributes.mq_msgsize, '\0');
+  return syscall(SYS_mq_timedreceive, reader.get(), message.data(), message.size(), nullptr,
+                 nullptr) >= 0;
 }
 
 Error describe_setup_failure(const Error& reason) {
@@ -281,6 +294,10 @@ void Sandbox::observe_queue_syscall(int task_id, const Registers& registers) {
     replica_.reads_posix_queue |= (registers.rsi & O_ACCMODE) != O_WRONLY;
   }
   const auto& tasks = tasks_.get_tasks();
+  if (registers.orig_rax == SYS_mq_timedreceive) {
+    const Path path = fmt::format("/proc/{}/fd/{}", task_id, static_cast<int>(registers.rdi));
+    replica_.received_queue_inodes.insert(read_file_metadata(path).inode);
+  }
   if (registers.orig_rax != SYS_mq_timedsend || (replica_.reads_posix_queue && tasks.size() > 1))
     return;
   const FileDescriptor queue = duplicate_task_descriptor(task_id, tasks.at(task_id).process_id,
@@ -291,6 +308,21 @@ void Sandbox::observe_queue_syscall(int task_id, const Registers& registers) {
   pollfd entry{queue.get(), POLLOUT, 0};
   poll_descriptors({&entry, 1}, Duration::zero());
   if (queue.is_valid() && entry.revents == 0) skip_syscall(task_id, registers, 0);
+}
+
+bool Sandbox::unblock_queue_senders() {
+  if (!has_posix_queue_) return false;
+  bool has_unblocked_sender = false;
+  for (const auto& [task_id, task] : tasks_.get_tasks()) {
+    const auto call = read_blocked_syscall(open_task_file(task_id, "syscall"));
+    // A send with a timeout may fail in the live service too.
+    if (!call || call->number != SYS_mq_timedsend || call->arguments[4] != 0) continue;
+    const FileDescriptor queue =
+        duplicate_task_descriptor(task_id, task.process_id, static_cast<int>(call->arguments[0]));
+    if (!replica_.received_queue_inodes.contains(read_file_metadata(queue.get()).inode))
+      has_unblocked_sender |= discard_queue_message(queue.get());
+  }
+  return has_unblocked_sender;
 }
 
 void Sandbox::observe_startup_syscall(int task_id) {

@@ -106,6 +106,9 @@ class Sandbox {
   [[nodiscard]] std::optional<std::vector<TimedWait>> scan_tasks(int excluded_task_id = 0);
   // Call at each Seccomp stop; see syscall_emulation.h.
   void observe_syscall(int task_id, const Registers& registers);
+  // Call once the service is idle. Stands in for the external reader of each POSIX queue that
+  // blocks a sender and from which no task receives. Returns whether a sender continues.
+  [[nodiscard]] bool unblock_queue_senders();
 
  private:
   struct CurrentReplica {
@@ -119,6 +122,7 @@ class Sandbox {
     std::set<int> frozen_ids;
     bool has_signal_descriptor = false;
     bool reads_posix_queue = false;
+    std::set<std::uint64_t> received_queue_inodes;  // The queues given to mq_timedreceive.
     std::unique_ptr<Checkpoint> checkpoint;
     BlockedTaskScanner scanner;
   };

@@ -35,8 +35,9 @@ constexpr std::initializer_list<int> kCredentialQuerySyscalls = {
 
 // The replay observes these, and readiness follows from bind and listen.
 constexpr std::initializer_list<int> kObservedSyscalls = {
-    SYS_execve, SYS_execveat,     SYS_bind,          SYS_listen,  SYS_signalfd,    SYS_signalfd4,
-    SYS_shmget, SYS_inotify_init, SYS_inotify_init1, SYS_mq_open, SYS_mq_timedsend};
+    SYS_execve,        SYS_execveat,  SYS_bind,         SYS_listen,
+    SYS_signalfd,      SYS_signalfd4, SYS_shmget,       SYS_inotify_init,
+    SYS_inotify_init1, SYS_mq_open,   SYS_mq_timedsend, SYS_mq_timedreceive};
 
 // Each syscall that sends or arranges a signal, and the index of its signal argument.
 constexpr auto kSignalSyscalls = std::to_array<std::pair<int, unsigned>>(
@@ -89,8 +90,7 @@ void allow_memory(SeccompPolicy& policy) {
   policy.add_rules(kAllowSyscall,
                    {SYS_shmat, SYS_shmdt, SYS_shmctl, SYS_semget, SYS_semop, SYS_semtimedop,
                     SYS_semctl, SYS_msgget, SYS_msgsnd, SYS_msgrcv, SYS_msgctl});
-  policy.add_rules(kAllowSyscall,
-                   {SYS_mq_unlink, SYS_mq_timedreceive, SYS_mq_notify, SYS_mq_getsetattr});
+  policy.add_rules(kAllowSyscall, {SYS_mq_unlink, SYS_mq_notify, SYS_mq_getsetattr});
 }
 
 void allow_waiting(SeccompPolicy& policy) {

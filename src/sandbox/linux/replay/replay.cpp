@@ -253,7 +253,7 @@ class Replay final : public InputSource {
     std::ranges::copy_if(*waits, std::back_inserter(long_sleeps), is_long_sleep);
     std::erase_if(*waits, is_long_sleep);
     is_sleeping_ = !idle_policy_.is_idle(*waits, delivery->progress, scan_time);
-    if (is_sleeping_) return false;
+    if (is_sleeping_ || sandbox_.unblock_queue_senders()) return false;
     if (options_.conditions.ends_long_sleeps) return !interrupt_sleeps(long_sleeps);
     has_skipped_sleep_ |= !long_sleeps.empty();
     return true;

@@ -1,6 +1,7 @@
 #include <fcntl.h>
 #include <mqueue.h>
 #include <net/if.h>
+#include <pthread.h>
 #include <sys/ioctl.h>
 #include <sys/msg.h>
 
@@ -32,6 +33,15 @@ static char notify_other_program(char type) {
   mq_unlink("/tocsin-test-notices");
   mq_send(queue, &type, 1, 0);
   return type;
+}
+static void* wait_for_signals(void* argument) {
+  for (;;) pause();
+}
+/* Likewise, in a service that has an idle thread and reads another queue. */
+static char notify_beside_idle_thread(char type) {
+  static pthread_t thread;
+  if (thread == 0) pthread_create(&thread, NULL, wait_for_signals, NULL);
+  return notify_other_program(pass_through_posix_queue(type));
 }
 /* The type is the TTL of a datagram that the socket sends to itself. */
 static char pass_through_control_message(char type) {
