@@ -4,6 +4,7 @@
 #include <glob.h>
 #include <pthread.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <time.h>
 
 #include "../checks/serial_main.h"
@@ -141,6 +142,14 @@ static void* expire_session(void* argument) {
 static int start_timer_thread(void) {
   pthread_t thread;
   return pthread_create(&thread, NULL, expire_session, NULL) == 0;
+}
+
+// Returns how many of ten memfds were created. Like a JIT compiler, it tries to reserve 2 TiB.
+static int count_memory_files(void) {
+  int count = 0;
+  for (int file; count < 10 && (file = syscall(SYS_memfd_create, "spool", 0)) >= 0; ++count)
+    ftruncate(file, 2L << 40);
+  return count;
 }
 
 static int send_reply(int connection) { return dprintf(connection, "OK\n"); }
