@@ -71,6 +71,18 @@ void add_bug_reports(const Agent& agent, std::size_t max_bytes, fleet_wire::Self
   report.set_omits_bugs(false);
 }
 
+// Leaves half of max_bytes to the bug reports.
+void add_filter_ids(const Agent& agent, std::size_t max_bytes, fleet_wire::SelfReport& report) {
+  for (fleet_wire::ServiceReport& entry : *report.mutable_services()) {
+    const FilterCatalog& catalog = agent.find_service(entry.name())->get_catalog();
+    for (const auto& [bug_id, record] : catalog.get_records()) {
+      if (record.has_saved_version)
+        entry.add_filter_id_prefixes(load_big_endian<std::uint32_t>(bug_id.as_bytes()));
+    }
+    if (report.ByteSizeLong() > max_bytes / 2) entry.clear_filter_id_prefixes();
+  }
+}
+
 fleet_wire::SelfReport make_self_report(const Agent& agent, std::size_t max_bytes) {
   const TimePoint current_time = get_current_time();
   const overlay::LeaseState lease_state =
@@ -105,6 +117,7 @@ fleet_wire::SelfReport make_self_report(const Agent& agent, std::size_t max_byte
   }
   if (const auto directives = agent.get_directives().get_set().get_entries(); !directives.empty())
     report.set_newest_directive_unix_ms(directives.front().directive.issue_unix_ms);
+  add_filter_ids(agent, max_bytes, report);
   add_bug_reports(agent, max_bytes, report);
   return report;
 }

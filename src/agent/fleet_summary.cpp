@@ -19,14 +19,21 @@ constexpr std::array kStateNames = {"protected",         "reached",   "exposed",
 // Hostile hosts can invent rows without limit. Those that most hosts report are kept.
 constexpr std::size_t kMaxListedRowCount = 50'000;
 
+bool has_all_filters(const ServiceReport& service, const ServiceReport& own) {
+  if (service.saved_filter_count() < own.saved_filter_count() + own.disabled_filter_count())
+    return false;
+  const std::set<std::uint32_t> prefixes(service.filter_id_prefixes().begin(),
+                                         service.filter_id_prefixes().end());
+  return prefixes.empty() ||
+         std::all_of(own.filter_id_prefixes().begin(), own.filter_id_prefixes().end(),
+                     [&](std::uint32_t prefix) { return prefixes.contains(prefix); });
+}
+
 // The state of a service that has neither an unsaved nor a disabled filter. `own` is the same
 // service on the querying host, if it has proved a bug in it.
 std::string classify_filters(const ServiceReport& service, const ServiceReport* own) {
-  if (own != nullptr && own->build_id_prefix() == service.build_id_prefix()) {
-    const bool has_all =
-        service.saved_filter_count() >= own->saved_filter_count() + own->disabled_filter_count();
-    return has_all ? "protected" : "exposed";
-  }
+  if (own != nullptr && own->build_id_prefix() == service.build_id_prefix())
+    return has_all_filters(service, *own) ? "protected" : "exposed";
   if (service.saved_filter_count() > 0 || service.has_retained_filter()) return "protected";
   const bool is_reliable =
       service.can_verify() && !service.has_warning() && !service.is_gate_closed();

@@ -75,6 +75,27 @@ def test_host_without_the_filter_of_its_build_is_exposed(create_cluster, tmp_pat
     assert read_host_states(first)["host-1"] == ["cannot_verify", "exposed", "warning"]
 
 
+def test_host_with_only_the_filter_of_another_bug_is_exposed(create_cluster):
+    first, second = cluster = create_cluster(2)
+    for host, toy in ((first, FREIGHT), (second, MANIFEST)):
+        host.add_toy(FREIGHT, gate_policy="screen")
+        host.start()
+        host.wait_for_status(lambda status: status["services"][0]["can_verify"])
+        freight.send_trigger(host, toy)
+        host.wait_for_filter_count()
+        host.run("alert", "acknowledge")
+        host.stop(signal.SIGTERM)
+        # Without replicas, neither host can prove the other's alert.
+        host.append_config('replica.startup_timeout = "1ms"\n')
+    for host in cluster:
+        host.start()
+        host.wait_for_filter_count()
+    wait_until(lambda: len(first.query("fleet", "status")["filters"]) == 2)
+    wait_until(lambda: "exposed" in read_host_states(first)["host-1"])
+    states = read_host_states(first)
+    assert "protected" in states["host-0"] and "protected" not in states["host-1"]
+
+
 def test_unknown_service_is_an_error(create_cluster):
     host, _ = create_cluster(2, FREIGHT)
     result = host.run("fleet", "status", "--service", "misspelt", check=False)
