@@ -7,6 +7,7 @@
 - **Fix.** A check ends as soon as a sleep is certain to outlast `replay_timeout`. That counts as a limit of the
   replica, which is not retried.
 - **Test.** `test_patch_that_stalls_an_old_alert_does_not_keep_the_service_closed` in `tests/system/test_proofs.py`.
-- **Open.** A patch that loops still keeps the service closed for over 60 s if `replay_timeout` passes before
-  `replay_cpu_limit`: with the defaults, when the replica gets under a fifth of a core. A second model reader saw that in
-  2 of 48 runs, with up to six tests on two cores. The case `loop-until-timeout` is an expected failure. No fix was tried.
+- **Loops.** A second model reader saw the same closure with a patch that loops, when `replay_timeout` passed before
+  `replay_cpu_limit`. Now a check at the last budget level and normal priority continues while the replica computes, for up to five timeouts.
+  It reaches a limit once CPU time and sleep alone exceed the timeout. The case `loop-until-timeout` shows it.
+- **Still retried:** a replica with under 4% of a core (20% if `replay_cpu_limit` exceeds the timeout), and loops on Windows.

@@ -114,3 +114,17 @@ At 8318889, 7 of the 20,815 runs of all simulator tests failed. Neither failure 
 |---|---|---|
 | `fleet_reopens_without_its_witnesses` | 30001, 30024, 30034, 30095, 30137, 30158 | Up to 1.063 Mbit/s after the roster change; the median seed peaks at 0.85. Before 0d33e44 these six peaked at 0.81 to 0.98. Whether it raised the failure rate is unknown |
 | `catch_up_cost_follows_the_difference` | 30021 | Served after 1.01 s, against a limit of 1 s. It also fails before 0d33e44 |
+
+## Seeds from 41000
+
+At 13b91f18. No other simulator test and no thin-WAN drill was run with these seeds.
+
+| Test | Seeds | Result |
+|---|---|---|
+| `sudden_loss_queueing_and_hostility_close_no_gate` | 200 | No closure |
+| `alert_arrives_at_half_loss_behind_full_queues` | 200 | No closure |
+| `fleet_reopens_without_its_witnesses` | 3, and 30001 | Passed; 30001 peaks at 0.79 Mbit/s after the roster change |
+
+The ceiling is still exceeded. In a trace of seed 30001, the first site received 1.07 Mbit/s in one second of the first election,
+which the test does not measure. `EpochVotes` were 80 of the 134 kB. The likely cause is that each host that hears of a new epoch requests
+its votes, with a limit per host and none per site. No fix was tried, and no test shows it.

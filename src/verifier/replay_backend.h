@@ -26,6 +26,7 @@ struct RunLimits {
   bool limits_sleep = false;  // A sleep beyond replay_timeout ends the run with LimitExceeded.
   // On Linux, a task that sleeps this long, or for replay_timeout, counts as idle.
   Duration min_skipped_sleep = Duration::max();
+  bool extends_timeout = false;  // On Linux, see ReplayOptions::extends_timeout.
 };
 
 // What a replay of the simplest request has shown. Empty if there has been none.

@@ -503,16 +503,13 @@ def test_program_that_the_service_opens_first_is_proved(start_toy):
     assert "verified" in submit_alert(host, PROGRAM)
 
 
-IS_RETRIED = pytest.mark.xfail(raises=TimeoutError, reason="see Known issues in README.md")
-
-
 # With the default limits, the machine's load decides which of them a loop reaches first.
 @pytest.mark.parametrize(
     "delay, cpu_limit",
     [
         pytest.param("sleep(60)", "1s", id="sleep"),
         pytest.param("for(;;)", "100ms", id="loop-until-cpu-limit"),
-        pytest.param("for(;;)", "10s", id="loop-until-timeout", marks=IS_RETRIED),
+        pytest.param("for(;;)", "10s", id="loop-until-timeout"),
     ],
 )
 def test_patch_that_stalls_an_old_alert_does_not_keep_the_service_closed(

@@ -36,6 +36,7 @@ Result<ReplayOutcome> ReplicaBackend::replay_script(const ReplayScript& script,
   options.conditions = probes.conditions;
   options.conditions.helper_selector = helper_selector_;
   options.limits_sleep = limits.limits_sleep;
+  options.extends_timeout = limits.extends_timeout;
   options.skips_long_sleeps = true;
   options.min_skipped_sleep = limits.min_skipped_sleep;
   options.program_assumption = program_assumption_;

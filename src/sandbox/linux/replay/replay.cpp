@@ -15,6 +15,10 @@
 namespace tocsin {
 namespace {
 
+// Bound ReplayOptions::extends_timeout. A worker's job_timeout allows six timeouts.
+constexpr int kMaxTimeoutFactor = 5;
+constexpr Duration kMaxCpuWaitDuration = std::chrono::seconds(1);
+
 constexpr Duration kLimitCheckInterval = std::chrono::milliseconds(4);
 constexpr Duration kMemoryCheckCpuInterval = std::chrono::milliseconds(1);
 
@@ -313,6 +317,7 @@ class Replay final : public InputSource {
     for (const int process_id : tasks_.get_process_ids()) {
       Duration& last_sample = cpu_time_by_process_[process_id];
       const Duration sample = std::max(last_sample, read_process_cpu_time(process_id));
+      if (sample > last_sample) last_cpu_use_time_ = get_current_time();
       used_cpu_time_ += sample - std::exchange(last_sample, sample);
     }
   }
@@ -343,10 +348,17 @@ class Replay final : public InputSource {
       return {{ReplayEnd::Timeout,
                fmt::format("work_limit={}ms", to_milliseconds(*options_.work_limit))}};
     }
-    if (current_time - start_time_ > timeout) {
-      return {{ReplayEnd::Timeout, fmt::format("timeout={}ms", to_milliseconds(timeout))}};
+    const Duration elapsed_time = current_time - start_time_;
+    if (elapsed_time <= timeout) return std::nullopt;
+    const bool is_caused_by_input =
+        options_.extends_timeout && used_cpu_time_ + used_sleep_time_ > timeout;
+    const bool is_computing = current_time - last_cpu_use_time_ < kMaxCpuWaitDuration;
+    if (options_.extends_timeout && !is_caused_by_input && is_computing &&
+        elapsed_time / kMaxTimeoutFactor <= timeout) {
+      return std::nullopt;
     }
-    return std::nullopt;
+    return {{is_caused_by_input ? ReplayEnd::LimitExceeded : ReplayEnd::Timeout,
+             fmt::format("timeout={}ms", to_milliseconds(timeout))}};
   }
 
   [[nodiscard]] std::uint64_t sum_resident_bytes() const {
@@ -377,6 +389,7 @@ class Replay final : public InputSource {
   std::optional<AssumedProgram> assumed_program_;
   std::vector<SlotWatch> heap_damage_;
   bool has_exceeded_time_ = false;
+  TimePoint last_cpu_use_time_{};
   bool has_skipped_sleep_ = false;
   std::map<TimedWait::Key, std::size_t> wake_counts_;
   std::set<int> waking_task_ids_;

@@ -85,6 +85,9 @@ struct ReplayOptions {
   // Ends the replay with LimitExceeded as soon as a sleep of the service is certain to outlast the
   // timeout, however idle the host is.
   bool limits_sleep = false;
+  // A service that still computes at the timeout gets back the time that it waited for a CPU. The
+  // replay ends with LimitExceeded once its CPU time and sleep alone exceed the timeout.
+  bool extends_timeout = false;
   ProgramAssumption program_assumption = ProgramAssumption::None;  // See AssumedProgram.
   // A task that sleeps for the whole timeout counts as idle. Sets ReplayOutcome::has_skipped_sleep.
   bool skips_long_sleeps = false;
