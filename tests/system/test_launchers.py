@@ -1,5 +1,7 @@
 """A service gets replicas whatever its launcher does before it executes the server."""
 
+import socket
+
 import pytest
 
 from harness.cluster import TOY_DIRECTORY, wait_until
@@ -12,6 +14,16 @@ PROBING_LAUNCHER = """import os, socket, sys, time
 socket.create_server(("127.0.0.1", int(sys.argv[3]))).close()
 time.sleep(float(sys.argv[1]))
 os.execv(sys.argv[2], sys.argv[2:])
+"""
+SERIAL_SERVER = """import socket, subprocess, sys
+address = ("127.0.0.1", int(sys.argv[1]))
+listener = socket.create_server(address)
+while True:
+    with listener.accept()[0] as client:
+        listener.close()
+        while client.recv(64):
+            client.sendall(subprocess.check_output(["/bin/echo", "done"]))
+        listener = socket.create_server(address)
 """
 
 
@@ -41,3 +53,16 @@ def test_service_behind_setpriv_gets_a_replica(create_cluster):
         host, lambda status: status["can_verify"] or status["verification_error"]
     )
     assert status["can_verify"]
+
+
+def test_server_that_runs_a_helper_without_its_listener_is_no_port_probe(create_cluster):
+    (host,) = cluster = create_cluster(1)
+    command = ["/usr/bin/python3", "-c", SERIAL_SERVER, "{port}"]
+    host.add_service(name="report", listen=host.listen, command=command)
+    cluster.start()
+    for _ in range(5):
+        with socket.create_connection(("127.0.0.1", host.port), 20) as connection:
+            connection.sendall(b"report\n")
+            assert connection.recv(64) == b"done\n"
+            connection.shutdown(socket.SHUT_WR)
+            assert connection.recv(64) == b""

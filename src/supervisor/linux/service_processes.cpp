@@ -112,8 +112,11 @@ std::optional<ProcessEnd> ServiceProcesses::observe_termination(const TaskEvent&
 }
 
 bool ServiceProcesses::discard_port_probe() {
+  const auto has_client = [this](int task_id) {
+    return is_process(task_id) && inspect_sockets(task_id).has_connection;
+  };
   if (server_id_ == 0 || is_terminating_ || passed_check_count_ >= kMinServerCheckCount ||
-      has_listener())
+      has_listener() || std::ranges::any_of(task_ids_, has_client))
     return false;
   server_id_ = 0;
   server_executable_.clear();
