@@ -5,6 +5,9 @@
 - **Cause.** `ReloadDelay` deferred SIGINT as a possible reload, and not the SIGTERM after it.
 - **Fix.** Later signals for that process are deferred too, and sent in order. Cost: 50 ms for each.
 - **Test.** `test_sigterm_does_not_overtake_a_stop_signal_after_an_edit`.
-- **Open.** On overloaded cores the scenario `delayed_stop_signal_loses_writes` still lost 2 of 5 writes, and none of 10
-  without that load. The cause was not traced. Probably systemd's direct SIGTERM overtakes a signal that the proxy and the
-  supervisor are still forwarding; the proxy lengthens that path.
+- **Second cause.** On overloaded cores the scenario still lost 2 of 5 writes. systemd's direct SIGTERM overtook a signal
+  that the proxy and the supervisor were still forwarding.
+- **Second fix.** At the main process's delivery stop for SIGTERM, the supervisor flushes the proxy. It defers SIGTERM by
+  50 ms while a signal for which that process has a handler is queued or pending. The scenario then kept 15 of 15 writes
+  with 12 busy loops on 4 cores.
+- **Second test.** `test_sigterm_does_not_overtake_a_stop_signal_that_is_being_forwarded`.

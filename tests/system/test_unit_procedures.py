@@ -74,6 +74,26 @@ def test_sigterm_does_not_overtake_a_stop_signal_after_an_edit(host):
     assert read_state_file(host) == "parcel"
 
 
+@pytest.mark.parametrize("signal_name", ["INT", "WINCH"])
+def test_sigterm_does_not_overtake_a_stop_signal_that_is_being_forwarded(host, signal_name):
+    host.write_file("/etc/store.conf", "old")
+    main_pid = adopt_store(host, MASKING_SOURCE.replace("SIGINT", f"SIG{signal_name}"))
+
+    def read_status(pid, field):
+        return host.run_shell(f"grep ^{field}: /proc/{pid}/status").stdout.split()[1]
+
+    # SIGSTOP stands for a wait for the CPU.
+    supervisor_pid = read_status(main_pid, "TracerPid")
+    wait_until(lambda: read_status(main_pid, "State") == "S")
+    host.run_shell(f"kill -STOP {supervisor_pid}")
+    wait_until(lambda: read_status(supervisor_pid, "State") == "T")
+    host.run_shell(f"kill -{signal_name} $(systemctl show -P MainPID store); kill {main_pid}")
+    wait_until(lambda: read_status(main_pid, "State") == "t")
+    host.run_shell(f"kill -CONT {supervisor_pid}")
+    wait_until(lambda: host.run_shell(f"kill -0 {main_pid}", check=False).returncode != 0)
+    assert read_state_file(host) == "parcel"
+
+
 def test_second_port_serves_while_the_first_is_closed(host):
     host.write_file("/opt/control.sh", REQUEST_SCRIPT.replace("7000", "7001"))
     main_pid = adopt_store(host, TWO_PORT_SOURCE)

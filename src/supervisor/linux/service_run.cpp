@@ -167,7 +167,9 @@ void ServiceRun::forward_signal(const ReceivedSignal& signal) {
       (blocked_signals >> (signal.number - 1) & 1) != 0) {
     observe_reload(0);
   }
-  if (!signal.is_broadcast) processes_.forward_signal(signal);
+  if (signal.is_broadcast) return;
+  if (!signal.is_from_manager) forwarded_signals_.insert(signal.number);
+  processes_.forward_signal(signal);
 }
 
 void ServiceRun::begin_termination(bool is_signalled) {
@@ -318,6 +320,11 @@ void ServiceRun::follow_server() {
 bool ServiceRun::handle_signal(const TaskEvent& event) {
   if (const auto crash = crash_monitor_.observe_signal(event)) report_crash(*crash);
   const bool is_resent = reload_delay_.take_resent_signal(event.task_id, event.value);
+  if (forwarded_signals_.contains(event.value) &&
+      is_thread_of_process(event.task_id, processes_.get_main_id())) {
+    forwarded_signals_.erase(event.value);
+  }
+  if (event.value == SIGTERM && defer_overtaking_termination(event.task_id)) return false;
   if (!is_resent && reload_delay_.defer_later_signal(event.task_id, event.value)) return false;
   if (event.value == SIGTERM &&
       processes_.is_repeated_termination(
@@ -328,6 +335,25 @@ bool ServiceRun::handle_signal(const TaskEvent& event) {
   if (event.value == SIGTERM) processes_.follow_wrapper(event.task_id);
   if (is_fatal_signal(event.task_id, event.value)) handle_fatal_stop(event.task_id);
   return !is_ready_ || !can_request_reload(event.value) || handle_reload_signal(event, is_resent);
+}
+
+// ExecStop= signals $MAINPID, so its signal takes longer than the manager's direct SIGTERM.
+bool ServiceRun::defer_overtaking_termination(int task_id) {
+  const int main_id = processes_.get_main_id();
+  if (!list_queued_signals_ || !is_thread_of_process(task_id, main_id)) return false;
+  std::set<int> earlier_signals = list_queued_signals_();
+  const std::uint64_t deliverable_signals =
+      read_signal_set(task_id, "ShdPnd") & ~read_signal_set(task_id, "SigBlk");
+  std::set<int> sent_signals = reload_delay_.get_resent_signals();
+  sent_signals.insert(forwarded_signals_.begin(), forwarded_signals_.end());
+  for (const int number : sent_signals) {
+    if ((deliverable_signals >> (number - 1) & 1) != 0) earlier_signals.insert(number);
+  }
+  // The true order is unknown, so a signal that would kill the process must not precede SIGTERM.
+  std::erase_if(earlier_signals, [&](int number) {
+    return !can_request_reload(number) || !has_signal_handler(task_id, number);
+  });
+  return !earlier_signals.empty() && reload_delay_.defer_termination(main_id, earlier_signals);
 }
 
 // Services use most signals among their own processes too, so those count only from outside.

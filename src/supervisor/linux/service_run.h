@@ -68,6 +68,10 @@ class ServiceRun {
   [[nodiscard]] SocketCounts get_socket_counts() const {
     return is_ready_ ? counts_ : expected_counts_;
   }
+  // `query` returns the signals that have been sent, and have not yet reached forward_signal.
+  void set_queued_signal_query(std::function<std::set<int>()> query) {
+    list_queued_signals_ = std::move(query);
+  }
   void forward_signal(const ReceivedSignal& signal);
   // See ServiceProcesses. The run then lasts until no process is left.
   void begin_termination(bool is_signalled);
@@ -98,6 +102,7 @@ class ServiceRun {
   void handle_termination(const TaskEvent& event);
   // Returns false if the signal must not be delivered.
   [[nodiscard]] bool handle_signal(const TaskEvent& event);
+  [[nodiscard]] bool defer_overtaking_termination(int task_id);
   [[nodiscard]] bool handle_reload_signal(const TaskEvent& event, bool is_resent);
   void observe_reload(int stopped_task_id);
   [[nodiscard]] ServiceEnd describe_end(const ProcessEnd& end) const;
@@ -156,6 +161,8 @@ class ServiceRun {
   std::optional<TimePoint> build_report_time_;
   std::map<int, BuildRecorder::ExecCall> exec_calls_by_task_;  // Until they succeed.
   ReloadDelay reload_delay_;
+  std::function<std::set<int>()> list_queued_signals_;
+  std::set<int> forwarded_signals_;  // Until their delivery.
   int recorded_server_id_ = 0;
   int reported_main_id_ = 0;
   bool is_outage_reported_ = false;

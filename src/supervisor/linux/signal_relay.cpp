@@ -129,6 +129,7 @@ void SignalRelay::receive_signals() {
     const signalfd_siginfo& info = *next_info;
     if (is_own_signal(info)) continue;
     ReceivedSignal signal{static_cast<int>(info.ssi_signo)};
+    signal.is_from_manager = manager_id_ != 0 && static_cast<int>(info.ssi_pid) == manager_id_;
     if (info.ssi_code == SI_QUEUE)
       signal.value = sigval{.sival_ptr = reinterpret_cast<void*>(info.ssi_ptr)};
     waiting_signals_.push_back({signal, static_cast<int>(info.ssi_pid), get_current_time()});
@@ -155,6 +156,16 @@ std::optional<ReceivedSignal> SignalRelay::take_signal() {
   }
   waiting_signals_.pop_front();
   return signal;
+}
+
+std::set<int> SignalRelay::list_queued_signals() {
+  proxy_.flush_signals();
+  receive_signals();
+  std::set<int> numbers;
+  for (const WaitingSignal& entry : waiting_signals_) {
+    if (!entry.signal.is_from_manager) numbers.insert(entry.signal.number);
+  }
+  return numbers;
 }
 
 Duration SignalRelay::get_poll_timeout() const {

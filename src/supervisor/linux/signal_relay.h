@@ -3,6 +3,7 @@
 #include <csignal>
 #include <deque>
 #include <optional>
+#include <set>
 
 #include "common/time.h"
 #include "platform/file_descriptor.h"
@@ -13,6 +14,7 @@ namespace tocsin {
 struct ReceivedSignal {
   int number = 0;
   std::optional<sigval> value;  // From sigqueue.
+  bool is_from_manager = false;
   // The service manager sent it to the whole control group, so the service has it already.
   bool is_broadcast = false;
   // It completes the pair of KillSignal= and SIGCONT with which the manager stops a unit; see
@@ -39,6 +41,9 @@ class SignalRelay {
   void receive_signals();
   // Returns the received signals in their order.
   [[nodiscard]] std::optional<ReceivedSignal> take_signal();
+  // The signals that others than the manager have sent before this call, and that take_signal has
+  // not yet returned. It has the effect of receive_signals.
+  [[nodiscard]] std::set<int> list_queued_signals();
   [[nodiscard]] bool has_waiting_signal() const {
     return !waiting_signals_.empty() || proxy_.has_signal();
   }

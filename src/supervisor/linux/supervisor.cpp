@@ -495,6 +495,8 @@ class Supervisor {
     if (launch.translates_packet_info) run_->translate_packet_info();
     if (has_service_manager()) run_->get_processes().enable_timer_waits();
     if (!is_isolated_) run_->get_processes().set_pid_file(get_unit_pid_file());
+    if (has_service_manager())
+      run_->set_queued_signal_query([this] { return signals_.list_queued_signals(); });
     run_->expect_sockets(previous_socket_counts_);
     run_->set_filters(filter_update_);
     return {};
