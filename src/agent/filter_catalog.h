@@ -121,8 +121,6 @@ class FilterCatalog {
   // Changes when the checks in either result of get_execution_filters do.
   [[nodiscard]] std::uint64_t get_execution_fingerprint() const { return execution_fingerprint_; }
   [[nodiscard]] BugProtection get_weakest_protection() const;
-  // Returns those of the bugs with BugProtection::None, or none unless each of these has some.
-  [[nodiscard]] std::vector<BugBreakpoint> list_breakpoints() const;
   // Returns why no execution filter stops the bug in the live service, or an empty string.
   [[nodiscard]] std::string_view find_coverage_gap(const BugId& bug_id) const;
   // Names the first enabled filter whose checks have failed, with the reason. Empty if none has.

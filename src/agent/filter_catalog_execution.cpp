@@ -186,24 +186,6 @@ BugProtection FilterCatalog::get_weakest_protection() const {
              : BugProtection::Checked;
 }
 
-std::vector<BugBreakpoint> FilterCatalog::list_breakpoints() const {
-  for (const auto& [bug_id, inherited] : inherited_filters_) {
-    if (needs_verifier(bug_id, inherited)) return {};
-  }
-  for (const auto& [bug_id, reason] : live_.get_failures()) {
-    if (reason.starts_with(kFunctionLimitFailure)) return {};
-  }
-  std::vector<BugBreakpoint> breakpoints;
-  for (const BugId& bug_id : unchecked_bugs_) {
-    if (is_disabled(bug_id)) continue;
-    const std::vector<BugBreakpoint>& own = records_.at(bug_id).execution.breakpoints;
-    // A full list may lack some.
-    if (own.empty() || own.size() >= kMaxExecutionCheckCount) return {};
-    breakpoints.insert(breakpoints.end(), own.begin(), own.end());
-  }
-  return breakpoints;
-}
-
 std::vector<std::string> FilterCatalog::list_retained_filters() const {
   std::vector<std::string> filter_ids;
   for (const auto& [bug_id, inherited] : inherited_filters_) {

@@ -30,8 +30,7 @@ Result<FileDescriptor> ServiceScreening::start_screener(const OpaqueReplicaSpec&
 
 screening_wire::Setup ServiceScreening::make_setup() const {
   const ExecutionFilterSet enabled = catalog_.get_execution_filters();
-  ExecutionFilterSet all = catalog_.get_execution_filters(/*includes_disabled=*/true);
-  all.breakpoints = setup_breakpoints_;
+  const ExecutionFilterSet all = catalog_.get_execution_filters(/*includes_disabled=*/true);
   screening_wire::Setup setup;
   setup.set_execution_filters(encode_execution_filter_set(all));
   for (const auto& [bug_id, filter] : all.filters) {
@@ -42,17 +41,12 @@ screening_wire::Setup ServiceScreening::make_setup() const {
 
 void ServiceScreening::update_guard() {
   const std::uint64_t fingerprint = catalog_.get_execution_fingerprint();
-  const BugProtection protection = catalog_.get_weakest_protection();
-  std::vector<BugBreakpoint> breakpoints;
-  if (protection == BugProtection::None) breakpoints = catalog_.list_breakpoints();
-  if (std::exchange(setup_fingerprint_, fingerprint) != fingerprint ||
-      (!breakpoints.empty() && breakpoints != setup_breakpoints_)) {
-    setup_breakpoints_ = breakpoints;
+  if (std::exchange(setup_fingerprint_, fingerprint) != fingerprint)
     guard_.discard_verdicts(service_);
-  }
+  const BugProtection protection = catalog_.get_weakest_protection();
   guard_.set_screening_policy(
       service_, {protection == BugProtection::Covered, protection >= BugProtection::Checked,
-                 !bypass_description_.empty(), !breakpoints.empty()});
+                 !bypass_description_.empty()});
 }
 
 void ServiceScreening::set_bypass_description(std::string description) {

@@ -28,25 +28,6 @@ Result<> check_text(std::string_view name, std::string_view text) {
                     escape_bytes(text), kMaxExecutionFilterTextBytes);
 }
 
-template <typename Message>
-void encode_breakpoints(const std::vector<BugBreakpoint>& breakpoints, Message& message) {
-  for (const auto& [location, is_function_entry] : breakpoints) {
-    execution_wire::Breakpoint& encoded = *message.add_breakpoints();
-    encoded.set_module(location.module);
-    encoded.set_offset(location.offset);
-    encoded.set_is_function_entry(is_function_entry);
-  }
-}
-
-template <typename Message>
-Result<> decode_breakpoints(const Message& message, std::vector<BugBreakpoint>& breakpoints) {
-  for (const execution_wire::Breakpoint& encoded : message.breakpoints()) {
-    TOCSIN_RETURN_IF_ERROR(check_text("module", encoded.module()));
-    breakpoints.push_back({{encoded.module(), encoded.offset()}, encoded.is_function_entry()});
-  }
-  return {};
-}
-
 // Returns the variants that a check of this kind lets pass, or an empty string.
 std::string_view describe_residual_variants(CheckKind kind) {
   switch (kind) {
@@ -98,7 +79,6 @@ Bytes encode_execution_filter(const ExecutionFilter& filter) {
   message.set_covers_bug(filter.covers_bug);
   message.set_limitation(filter.limitation);
   message.set_first_alert_unix_ms(filter.first_alert_unix_ms);
-  encode_breakpoints(filter.breakpoints, message);
   return message.SerializeAsString();
 }
 
@@ -125,7 +105,6 @@ Result<ExecutionFilter> decode_execution_filter(ByteView encoding) {
     filter.signatures[check.code_hash()] = {check.signature_hash(), check.function_begin(),
                                             check.function_length()};
   }
-  TOCSIN_RETURN_IF_ERROR(decode_breakpoints(message, filter.breakpoints));
   if (filter.covers_bug && filter.checks.empty()) {
     return make_error("execution filter has covers_bug=true and check_count=0");
   }
@@ -140,7 +119,6 @@ Bytes encode_execution_filter_set(const ExecutionFilterSet& set) {
     entry.set_filter(encode_execution_filter(filter));
   }
   for (const std::string& program : set.allowed_programs) message.add_allowed_programs(program);
-  encode_breakpoints(set.breakpoints, message);
   return message.SerializeAsString();
 }
 
@@ -154,7 +132,6 @@ Result<ExecutionFilterSet> decode_execution_filter_set(ByteView encoding) {
     TOCSIN_ASSIGN_OR_RETURN(filter, decode_execution_filter(entry.filter()));
     set.filters.emplace(bug_id, std::move(filter));
   }
-  TOCSIN_RETURN_IF_ERROR(decode_breakpoints(message, set.breakpoints));
   return set;
 }
 

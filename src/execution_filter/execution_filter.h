@@ -69,14 +69,6 @@ struct ExecutionCheck {
   bool operator==(const ExecutionCheck&) const = default;
 };
 
-// An instruction of the function in whose frame a bug lies. Only screening replicas stop at it.
-struct BugBreakpoint {
-  CodeAddress location;
-  bool is_function_entry = false;  // Otherwise it is the hijacked branch.
-
-  bool operator==(const BugBreakpoint&) const = default;
-};
-
 struct ExecutionFilter {
   std::vector<ExecutionCheck> checks;
   // The templates fit the bug, and stopped its exploit in a replica.
@@ -86,8 +78,6 @@ struct ExecutionFilter {
   std::int64_t first_alert_unix_ms = 0;
   // By ExecutionCheck::code_hash. Linux only, and only for a function that is unique in its module.
   std::map<std::uint64_t, FunctionSignature> signatures;
-  // Without covers_bug: each variant runs one of these. Empty if no such instruction is known.
-  std::vector<BugBreakpoint> breakpoints;
 
   // False for a filter that version 0.3.0 stored.
   [[nodiscard]] bool is_derived() const { return covers_bug || !limitation.empty(); }
@@ -98,8 +88,6 @@ struct ExecutionFilter {
 struct ExecutionFilterSet {
   std::map<BugId, ExecutionFilter> filters;
   std::vector<std::string> allowed_programs;  // From CallPolicySettings.
-  // For screening replicas: those of every bug that no filter covers, or none.
-  std::vector<BugBreakpoint> breakpoints;
 
   bool operator==(const ExecutionFilterSet&) const = default;
 };

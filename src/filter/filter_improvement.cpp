@@ -49,24 +49,12 @@ ExecutionFilter combine_execution_filters(ExecutionFilter current,
   return current;
 }
 
-std::vector<BugBreakpoint> combine_breakpoints(std::vector<BugBreakpoint> current,
-                                               const std::vector<BugBreakpoint>& candidate) {
-  for (const BugBreakpoint& breakpoint : candidate) {
-    if (current.size() < kMaxExecutionCheckCount && std::ranges::count(current, breakpoint) == 0)
-      current.push_back(breakpoint);
-  }
-  return current;
-}
-
 }  // namespace
 
 std::optional<Filter> improve_filter(const Filter& current, const Filter& candidate) {
   const bool has_better_input_filter = is_better_input_filter(candidate, current);
   Filter improved = has_better_input_filter ? candidate : current;
   improved.execution = combine_execution_filters(current.execution, candidate.execution);
-  improved.execution.breakpoints =
-      combine_breakpoints(current.execution.breakpoints, candidate.execution.breakpoints);
-  if (improved.execution.covers_bug) improved.execution.breakpoints.clear();
   if (!has_better_input_filter && improved.execution == current.execution) return std::nullopt;
   return improved;
 }

@@ -71,8 +71,8 @@ Result<> execute_service_command(ServiceContext& service, const Command& command
       return {};
     case Command::kScreeningPolicy: {
       const guard_wire::ScreeningPolicy& policy = command.screening_policy();
-      service.screening.set_policy({policy.is_covered(), policy.is_checked(), policy.has_live_hit(),
-                                    policy.has_breakpoints()});
+      service.screening.set_policy(
+          {policy.is_covered(), policy.is_checked(), policy.has_live_hit()});
       return {};
     }
     case Command::kOverrideDeadline:

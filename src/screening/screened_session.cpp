@@ -267,7 +267,6 @@ void ScreenedSession::abandon_step() {
 
 void ScreenedSession::record_round(const screening_wire::Result& round) {
   if (!step_->is_history) {
-    may_reach_bug_ |= !round.has_missed_breakpoints();
     if (round.has_pending_sleep()) result_.set_has_pending_sleep(true);
     for (const Bytes& signature : round.exec_signatures()) {
       if (result_.exec_signatures_size() < LongLivedReplica::kMaxExecSignatureCount)
@@ -307,9 +306,6 @@ void ScreenedSession::record_round(const screening_wire::Result& round) {
 
 void ScreenedSession::finish_request() {
   const screening_wire::Request& request = requests_.front();
-  if (may_reach_bug_ && request.session_id() == 0)
-    needs_replacement_ |= context_.replica->distrust_breakpoints();
-  result_.set_has_missed_breakpoints(!std::exchange(may_reach_bug_, false));
   if (request.request_id() != 0) {
     result_.set_request_id(request.request_id());
     if (const Connection* connection = find_connection(0)) {

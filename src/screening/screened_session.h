@@ -129,7 +129,6 @@ class ScreenedSession {
   screening_wire::Result result_;
   int operation_index_ = 0;
   std::uint64_t request_step_count_ = 0;
-  bool may_reach_bug_ = false;  // A round of its input lacked has_missed_breakpoints.
 };
 
 }  // namespace tocsin

@@ -87,14 +87,6 @@ struct TracedExec {
   std::string base_directory{};  // As in ObservedExec.
 };
 
-// One activation of a function.
-struct TracedFrame {
-  // The targets of the call and of its first tail calls. Empty if they precede the trace.
-  std::vector<CodeLocation> entries;
-  std::uint64_t return_slot = 0;
-  std::size_t read_count = 0;  // The size of Trace::reads at the first entry.
-};
-
 // Tracing stops at the violation, so all of Trace::conditions precede it.
 struct TracedViolation {
   ViolationType type{};
@@ -109,7 +101,6 @@ struct TracedViolation {
   std::uint64_t target_address = 0;
   std::uint64_t stack_pointer = 0;
   CodeLocation branch;
-  TracedFrame frame;  // Execution control: that of the branch.
 };
 
 // An indirect call or jump, or a return that misses its call site.

@@ -29,34 +29,6 @@ Bytes generate_matching_input(const SpecificFilter& filter) {
   return input;
 }
 
-// Requires a violation. Returns none unless one activation of a function both has its own frame
-// overflowed and takes the branch. A pointer elsewhere outlives it, and any code may use that. A
-// function that waits for input may have been entered before a replica gets its breakpoints.
-std::vector<BugBreakpoint> select_breakpoints(const Trace& trace) {
-  constexpr std::uint64_t kRedZoneBytes = 128;
-  const TracedViolation& violation = *trace.violation;
-  const TracedFrame& frame = violation.frame;
-  const std::optional<CorruptingWrite>& write = trace.corrupting_write;
-  if (frame.entries.empty() || frame.read_count != trace.reads.size() || !write ||
-      write->address + kRedZoneBytes < violation.stack_pointer ||
-      write->address >= frame.return_slot + kSlotBytes)
-    return {};
-  // The frame only has a copy of the pointer.
-  if (write->object == CorruptedObject::CodePointer &&
-      trace.copies.at(write->copy_index).destination_address + kSlotBytes >= write->address)
-    return {};
-  std::vector<BugBreakpoint> breakpoints;
-  const auto add_breakpoint = [&](CodeLocation location, bool is_function_entry) {
-    breakpoints.push_back(
-        {{trace.module_names.at(location.module_index), location.offset}, is_function_entry});
-  };
-  for (const CodeLocation entry : frame.entries) add_breakpoint(entry, true);
-  add_breakpoint(violation.branch, false);
-  if (!std::ranges::all_of(breakpoints, &CodeAddress::is_known, &BugBreakpoint::location))
-    return {};
-  return breakpoints;
-}
-
 }  // namespace
 
 Filter make_proof_filter(Replayer& replayer, const ReplayScript& script, Proof proof) {
@@ -100,9 +72,6 @@ Result<std::optional<Filter>> derive_input_filter(Replayer& replayer, Observatio
   Filter filter = derive_filter(*observation.trace, observation.script.messages,
                                 observation.trace->violation->type, proof.bug.code_location);
   filter.type = proof.bug.type;
-  // Several bugs can share that identity.
-  if (proof.bug.code_location != kUnknownCodeLocation)
-    filter.execution.breakpoints = select_breakpoints(*observation.trace);
   if (!filter.specific) return std::nullopt;
   // The guard would match the filter on the listening port, where the input means something else.
   if (std::ranges::count(observation.script.layout.routes, kReplyPortListenerIndex,

@@ -186,10 +186,7 @@ Result<JobRunner::Report> JobRunner::run_derivation(
   TOCSIN_ASSIGN_OR_RETURN(
       filter,
       derive_input_filter(replayer_, std::move(verification.observation), *verification.proof));
-  if (filter && proof_filter) {
-    proof_filter->execution.breakpoints = std::move(filter->execution.breakpoints);
-    filter->execution = proof_filter->execution;
-  }
+  if (filter && proof_filter) filter->execution = proof_filter->execution;
   if (!filter) filter = std::move(proof_filter);
   if (filter) report.set_filter(encode_filter(*filter));
   return report;

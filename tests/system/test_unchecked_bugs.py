@@ -1,4 +1,4 @@
-"""For a bug without an execution filter, the verifier gets the input that can be a variant."""
+"""For a bug without an execution filter, the verifier blocks the variants that crash nothing."""
 
 import struct
 
@@ -19,15 +19,6 @@ RETURN_ADDRESS_OFFSET = 40
 def encode_overflow(offset, target):
     text = b"A" * offset + struct.pack("<Q", target)
     return bytes(ord("a") + digit for byte in text for digit in divmod(byte, 16))
-
-
-def count_verifier_jobs(host, *requests):
-    def get_job_count():
-        return host.get_service_status()["sandbox_jobs"]["screening"]["job_count"]
-
-    job_count = get_job_count()
-    assert all(run_session(host.port, *requests))
-    return get_job_count() - job_count
 
 
 @pytest.fixture
@@ -55,26 +46,45 @@ def assert_variants_are_blocked(host, *variants):
 
 
 @pytest.mark.parametrize("flags", ["", "-DUSES_THREADS", "-DUSES_FORK"])
-def test_only_input_that_runs_the_function_is_verified(start_alerted_host, flags):
+def test_variants_are_blocked_at_each_call_of_the_pointer(start_alerted_host, flags):
     trigger = b"P" + encode_overflow(POINTER_OFFSET, UNMAPPED_ADDRESS)
     host, marker_address = start_alerted_host(trigger, flags)
-    wait_until(lambda: count_verifier_jobs(host, b"M", b"Pab", b"M", b"Qab", b"M") == 2)
     assert run_session(host.port, b"Pab", b"W", b"Tab", b"Qab") == [b"1", b"MORE", b"3", b"2"]
     overflow = encode_overflow(POINTER_OFFSET, marker_address)
     assert_variants_are_blocked(host, [b"P" + overflow], [b"Q" + overflow], [b"W", b"T" + overflow])
 
 
-def test_each_bug_gets_breakpoints_that_survive_a_loop(start_alerted_host):
+def test_variant_of_a_second_bug_is_blocked(start_alerted_host):
     host, marker_address = start_alerted_host(
         b"P" + encode_overflow(POINTER_OFFSET, UNMAPPED_ADDRESS)
     )
     run_session(host.port, b"R" + encode_overflow(RETURN_ADDRESS_OFFSET, UNMAPPED_ADDRESS))
     host.wait_for_filter_count(2)
-    wait_until(lambda: count_verifier_jobs(host, b"M", b"Rab", b"M", b"Pab") == 2)
     assert run_session(host.port, b"L") == [b"0"]
     assert_variants_are_blocked(
         host, [b"R" + encode_overflow(RETURN_ADDRESS_OFFSET, marker_address)]
     )
+
+
+@pytest.mark.parametrize("opcode", [b"C", b"J"], ids=["second_caller", "after_reply"])
+def test_variant_on_another_path_is_blocked(start_alerted_host, opcode):
+    host, marker_address = start_alerted_host(
+        b"P" + encode_overflow(POINTER_OFFSET, UNMAPPED_ADDRESS)
+    )
+    assert run_session(host.port, *[b"M"] * 20) == [b"0"] * 20
+    variant = opcode + encode_overflow(POINTER_OFFSET, marker_address)
+    assert run_session(host.port, variant) in (None, [b""])
+    assert run_session(host.port, b"M") == [b"0"]
+
+
+def test_variant_is_blocked_again_after_it_has_changed_a_replica(start_alerted_host):
+    host, marker_address = start_alerted_host(
+        b"P" + encode_overflow(POINTER_OFFSET, UNMAPPED_ADDRESS)
+    )
+    for request in [b"N", b"D"] * 10:
+        assert all(run_session(host.port, request))
+    variant = [b"E" + encode_overflow(POINTER_OFFSET, marker_address)]
+    assert_variants_are_blocked(host, variant, variant)
 
 
 def test_global_pointer_is_protected_outside_the_proven_function(start_alerted_host):

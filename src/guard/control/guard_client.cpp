@@ -344,7 +344,6 @@ void GuardClient::set_screening_policy(const std::string& service, const Screeni
   message.set_is_covered(policy.is_covered);
   message.set_is_checked(policy.is_checked);
   message.set_has_live_hit(policy.has_live_hit);
-  message.set_has_breakpoints(policy.has_breakpoints);
   implementation_->send_gate_command(command);
 }
 

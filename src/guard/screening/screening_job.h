@@ -23,7 +23,6 @@ enum class ScreeningStage : std::uint8_t {
   EndProbe,               // Isolated, and followed by the end of the stream.
   Literal,                // Isolated, without some of the replica's guesses.
   Confirmation,           // In a fresh replica, after an isolated hit.
-  BreakpointProbe,        // Like EndProbe, to find out whether Classification is needed.
   Unproven,               // No run: it can neither pass nor be blocked, and waits for coverage.
   Classification,         // By the agent, after an isolated crash or a new program.
   HistoryClassification,  // By the agent, without the input.
@@ -73,9 +72,7 @@ struct ScreeningJob {
   bool has_tried_archive = false;
   bool has_failed_at_invented_end = false;  // In EndProbe.
   bool has_reply = false;
-  bool has_shared_run = false;
-  bool may_reach_bug = false;  // One of its runs lacked has_missed_breakpoints.
-  bool ends_request = false;   // The end of the stream cannot turn the input into an exploit.
+  bool ends_request = false;  // The end of the stream cannot turn the input into an exploit.
   bool discards_history = false;
   GuessTrials guess_trials;
   BugId bug_id;

@@ -113,8 +113,6 @@ void ScreeningPipeline::update_replica_availability(bool has_pool_failed) {
 
 void ScreeningPipeline::resume_screening() {
   skip_policy_.set_replica_availability(true, get_current_time());
-  // State that the restarted service has lost must not keep a variant from the breakpoints.
-  if (!skip_policy_.protection.is_checked) isolation_pool_.replace_replicas();
   if (jobs_.empty()) return;
   for (ScreenerPool* pool : {&shared_pool_, &isolation_pool_, &confirmation_pool_})
     pool->schedule_dispatch();

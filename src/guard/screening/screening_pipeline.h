@@ -182,8 +182,6 @@ class ScreeningPipeline {
   bool probe_guesses(ScreeningJob& job, const RunResult& result);
   bool start_literal_run(ScreeningJob& job);
   void continue_after_clean_run(ScreeningJob& job);
-  [[nodiscard]] bool may_omit_classification(const ScreeningJob& job) const;
-  void handle_breakpoint_probe(ScreeningJob& job, const RunResult& result);
   void handle_discarded_input(ScreeningJob& job);
   void record_exploit(const asio::ip::address& client);
   [[nodiscard]] bool should_shed_failure(const ScreeningJob& job);

@@ -39,9 +39,6 @@ bool ScreeningPipeline::has_failed(const ScreeningJob& job, const RunResult& res
 
 void ScreeningPipeline::handle_result(ScreeningJob& job, const RunResult& result) {
   const bool is_lost = result.outcome() == screening_wire::LOST;
-  job.may_reach_bug |= !is_lost && !result.has_missed_breakpoints();
-  job.has_shared_run |= !is_lost && job.stage == ScreeningStage::Shared;
-  if (job.stage == ScreeningStage::BreakpointProbe) return handle_breakpoint_probe(job, result);
   record_run(job, result);
   if (job.input.follows_rejection && !is_lost) {
     job.ends_request = result.has_reply() && !has_failed(job, result);
@@ -242,8 +239,6 @@ void ScreeningPipeline::continue_after_clean_run(ScreeningJob& job) {
   // the input.
   if (!skip_policy_.protection.is_checked) {
     job.has_complete_run = job.is_prechecked = false;
-    if (may_omit_classification(job))
-      return enter_stage(job, ScreeningStage::BreakpointProbe, {.has_end_of_input = is_stream});
     return enter_stage(job, ScreeningStage::Classification);
   }
   if (job.stage == ScreeningStage::Confirmation) return finish_job(job, ScreeningAction::Pass);
@@ -254,24 +249,6 @@ void ScreeningPipeline::continue_after_clean_run(ScreeningJob& job) {
                        {.has_history = job.has_short_history()});
   }
   finish_job(job, ScreeningAction::Pass);
-}
-
-// A host that is cut off also looks for unknown bugs, which have no breakpoints.
-bool ScreeningPipeline::may_omit_classification(const ScreeningJob& job) const {
-  return skip_policy_.protection.has_breakpoints && job.has_shared_run && !job.may_reach_bug &&
-         !job.input.is_cut_off && job.session->has_whole_stream();
-}
-
-// The shared replica has the state that other clients have left, and this one has run what the
-// verifier would. Anything but a complete, clean run is left to the verifier.
-void ScreeningPipeline::handle_breakpoint_probe(ScreeningJob& job, const RunResult& result) {
-  const bool is_complete = !result.is_refused() && !result.is_reopened() &&
-                           !result.has_skipped_history() && !result.has_pending_sleep() &&
-                           !result.lacks_reply_port() &&
-                           result.skipped_connection_indexes().empty();
-  if (is_complete && !has_failed(job, result) && may_omit_classification(job))
-    return finish_job(job, ScreeningAction::Pass);
-  enter_stage(job, ScreeningStage::Classification);
 }
 
 void ScreeningPipeline::record_exploit(const asio::ip::address& client) {

@@ -29,8 +29,6 @@ struct ScreeningPolicy {
   // Replicas have a check for each of them. Otherwise a variant that does not crash is invisible.
   bool is_checked = false;
   bool has_live_hit = false;  // Forwarded input has reached one of them.
-  // Replicas have breakpoints for each one without a check.
-  bool has_breakpoints = false;
 
   bool operator==(const ScreeningPolicy&) const = default;
 };

@@ -38,7 +38,6 @@ LongLivedReplica::LongLivedReplica(Replica replica, const ScreenerSettings& sett
       sandbox_(replica_.get_sandbox()),
       limits_(settings.limits),
       scanner_(sandbox_),
-      breakpoints_(settings.filters.breakpoints, get_spec(), sandbox_.get_tasks()),
       initial_process_ids_(sandbox_.get_tasks().get_process_ids()),
       listeners_(list_replica_listeners(get_spec())) {
   clear_round();
@@ -78,8 +77,6 @@ void LongLivedReplica::clear_round() {
   if (has_ended()) return;
   enforcer_->end_skipped_writes();
   clear_result();
-  breakpoints_.start_round();
-  set_missed_breakpoints(!breakpoints_.may_have_hit());
   monitor_.emplace(sandbox_, ViolationMonitor::Detail::OutcomeOnly, conditions_);
 }
 
@@ -115,11 +112,8 @@ bool LongLivedReplica::handle_events() {
 void LongLivedReplica::handle_event(const TaskEvent& event) {
   const ResumeMode mode = scanner_.handle_event(event);
   const EnforcerResponse response = enforcer_->handle_event(event);
-  const std::optional<ResumeMode> breakpoint_mode = breakpoints_.handle_event(event);
-  if (breakpoints_.may_have_hit()) set_missed_breakpoints(false);
   if (response.hit) record_hit(*response.hit, is_only_process(response.hit->process_id));
   if (response.is_consumed) return resume_task(event.task_id);
-  if (breakpoint_mode) return resume_task(event.task_id, *breakpoint_mode);
   const std::optional<ReplayOutcome> outcome = monitor_->observe_event(event);
   for (const ObservedExec& call : monitor_->take_exec_calls()) record_exec(call);
   if (outcome && outcome->end == ReplayEnd::LimitExceeded) {

@@ -8,7 +8,6 @@
 
 #include "execution_filter/linux/enforcer.h"
 #include "sandbox/linux/replay/violation_monitor.h"
-#include "screening/linux/bug_breakpoints.h"
 #include "screening/linux/idle_scanner.h"
 #include "screening/replica_round.h"
 #include "tls/stream.h"
@@ -79,7 +78,6 @@ class LongLivedReplica : public ReplicaRound {
   std::unique_ptr<ExecutionFilterEnforcer> enforcer_ =
       ExecutionFilterEnforcer::create(EnforcementMode::Screening);
   IdleScanner scanner_;
-  BugBreakpoints breakpoints_;
   std::vector<int> initial_process_ids_;
   std::vector<PrivateListener> listeners_;
   std::map<Protocol, std::vector<FileDescriptor>> spare_sockets_;

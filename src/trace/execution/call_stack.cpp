@@ -24,7 +24,6 @@ void CallStack::push_frame(std::uint64_t return_slot, CodeLocation return_locati
   Frame frame = frames_.back();
   frame.return_slot = frame.lowest_slot = return_slot;
   frame.return_offset = return_location.offset;
-  frame.entry_count = 0;
   frame.is_from_runtime_library = is_from_runtime_library;
   if (!is_from_runtime_library) {
     frame.callers = {return_location, frame.callers[0], frame.callers[1]};
@@ -38,19 +37,6 @@ void CallStack::note_canary_store(std::uint64_t address) {
   if (frame.lowest_slot == frame.return_slot && frame.return_slot - address <= kMaxCanaryDistance) {
     frame.lowest_slot = address;
   }
-}
-
-void CallStack::note_transfer(std::uint64_t stack_pointer, std::size_t read_count) {
-  Frame& frame = frames_.back();
-  is_at_entry_ = stack_pointer == frame.return_slot;
-  if (frame.entry_count == 0) frame.read_count = read_count;
-}
-
-TracedFrame CallStack::describe_innermost_frame() const {
-  const Frame& frame = frames_.back();
-  return {{frame.entries.begin(), frame.entries.begin() + frame.entry_count},
-          frame.return_slot,
-          frame.read_count};
 }
 
 const CallStack::Frame& CallStack::find_frame(std::uint64_t address) const {

@@ -3,7 +3,6 @@
 #include <array>
 #include <cstdint>
 #include <optional>
-#include <utility>
 #include <vector>
 
 #include "trace/trace.h"
@@ -39,15 +38,6 @@ class CallStack {
   // Notes a store of the stack protector's value to `address`, which is not below the stack
   // pointer.
   void note_canary_store(std::uint64_t address);
-  // Call it after a call or an unconditional jump. The next block is an entry of the innermost
-  // frame if the stack pointer is at its return address.
-  void note_transfer(std::uint64_t stack_pointer, std::size_t read_count);
-  void note_block(CodeLocation location) {
-    if (!std::exchange(is_at_entry_, false)) return;
-    Frame& frame = frames_.back();
-    if (frame.entry_count < frame.entries.size()) frame.entries[frame.entry_count++] = location;
-  }
-  [[nodiscard]] TracedFrame describe_innermost_frame() const;
 
   // Returns the return address or canary that contains the byte at `address`.
   [[nodiscard]] std::optional<CorruptedObject> find_protected_object(std::uint64_t address) const;
@@ -70,16 +60,12 @@ class CallStack {
     std::uint64_t activation_id = 0;
     std::uint32_t return_offset = 0;
     bool is_from_runtime_library = false;
-    std::uint8_t entry_count = 0;
-    std::array<CodeLocation, 4> entries{};
-    std::size_t read_count = 0;
   };
 
   // Returns the innermost frame whose return address ends after `address`.
   [[nodiscard]] const Frame& find_frame(std::uint64_t address) const;
 
   std::vector<Frame> frames_{1};  // Outermost first, after a sentinel that is never discarded.
-  bool is_at_entry_ = false;
 };
 
 // The instruction that the tracer is processing.

@@ -43,11 +43,6 @@ bool ends_with_indirect_branch(const Block& block) {
   return code.starts_with('\xff');
 }
 
-bool ends_with_unconditional_jump(const Block& block) {
-  const char opcode = block.code[block.last_instruction_offset];
-  return opcode == '\xe9' || opcode == '\xeb' || ends_with_indirect_branch(block);
-}
-
 // Input without expressions may still have chosen the target.
 void record_concrete_transfer(Trace& trace, const Task& task, const Block& block) {
   const ControlTransfer& transfer = task.last_transfer;
@@ -93,7 +88,6 @@ std::optional<InterpreterStop> Interpreter::run_block(Task& task) {
   const std::uint64_t address = get_register(kRipOffset);
   const LoadedBlock loaded = load_block(state_, cache_, task, address);
   state_.point = {&task.call_stack, loaded.location, 0, loaded.is_runtime_library};
-  task.call_stack.note_block(loaded.location);
   const bool is_emulated = emulate_function(task, loaded, address);
   const Block& block = is_emulated ? cache_.find_or_compile(kReturnInstruction) : *loaded.block;
   if (block.instruction_count == 0) return InterpreterStop::NativeInstruction;
@@ -118,9 +112,6 @@ std::optional<InterpreterStop> Interpreter::run_block(Task& task) {
   if (exit == BlockExit::Call) {
     state_.push_frame(task, stack_pointer, block.code.size() - block.last_instruction_offset);
   }
-  if (exit == BlockExit::Call ||
-      (outcome == BlockExecutor::Outcome::Completed && ends_with_unconditional_jump(block)))
-    task.call_stack.note_transfer(stack_pointer, state_.trace.reads.size());
   return std::nullopt;
 }
 
@@ -156,7 +147,6 @@ void Interpreter::complete_transfer(Task& task, BlockExit exit, ShadowedPointer 
     const auto& is_violation = state_.options.is_transfer_violation;
     if (exit == BlockExit::Return || !is_violation || is_violation(state_.trace, violation)) {
       state_.copies.note_hijacked_target({target_bytes.shadows, 8});
-      violation.frame = task.call_stack.describe_innermost_frame();
       return state_.report_violation(std::move(violation));
     }
   }

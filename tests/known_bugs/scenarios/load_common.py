@@ -192,6 +192,64 @@ async def send_sessions(
     return await asyncio.gather(*tasks)
 
 
+def measure_load(
+    phase: str, port: int, rate: float, seconds: float, build_exchange: ExchangeBuilder
+) -> Counter[str]:
+    """Print one row, and return the count of each kind of failure."""
+    sessions = [
+        [
+            build_exchange(index * REQUESTS_PER_SESSION + offset)
+            for offset in range(REQUESTS_PER_SESSION)
+        ]
+        for index in range(int(rate * seconds))
+    ]
+    meter = CpuMeter(seconds)
+    results = asyncio.run(
+        send_sessions(port, rate, sessions, [f"127.1.0.{index}" for index in range(1, 51)])
+    )
+    errors = Counter(outcome for outcome, _ in results if outcome != "correct")
+    latencies_ms = sorted(1000 * latency for _, latency in results)
+    print(
+        f"{phase}: rate={rate} session_count={len(results)} errors={dict(errors)} "
+        f"median_ms={latencies_ms[len(results) // 2]:.1f} max_ms={latencies_ms[-1]:.0f} "
+        f"busy_cpu_count={meter.get_busy_cpu_count()} load_average={os.getloadavg()[0]:.1f}",
+        flush=True,
+    )
+    return errors
+
+
+def check_load_after_alert(
+    host: Host, trigger: bytes, rate: float, seconds: float, build_exchange: ExchangeBuilder
+) -> tuple[bool, str]:
+    """G1: a host that served 4 * rate before its alert fails no session at `rate` after it."""
+    if errors := measure_load("before the alert", host.port, 4 * rate, 2, build_exchange):
+        raise RuntimeError(f"rate={rate} exceeds a quarter of the peak: errors={dict(errors)}")
+    asyncio.run(run_session(host.port, "127.3.0.1", [(trigger, b"\0")], timeout=1))
+    host.wait_for_filter_count(1)
+    time.sleep(3)  # The derivation of the filter is not part of the measurement.
+    host.wait_until_serving()
+    errors = measure_load("after the alert", host.port, rate, seconds, build_exchange)
+    status = host.get_status()
+    print(
+        "filters:",
+        [
+            (entry["type"], entry.get("coverage_gap", "covered"))
+            for entry in host.query("filter", "list")
+        ],
+    )
+    print(
+        "verifier jobs:",
+        status["services"][0]["sandbox_jobs"]["screening"],
+        "warnings:",
+        status["warnings"],
+    )
+    ended_count, timeout_count = split_failures(errors)
+    return not errors, (
+        f"expected 0 failed benign sessions of {int(rate * seconds)}; "
+        f"actual ended_count={ended_count} timeout_count={timeout_count}"
+    )
+
+
 def read_process_cpu_seconds(agent_pid: int) -> Counter[str]:
     """Return the CPU time of the agent and its descendants by name, without their exited children."""
     seconds: Counter[str] = Counter()

@@ -1,8 +1,10 @@
 // Built without call frame information, so its bugs get no execution filter. A request is an opcode
 // and pairs of the base-16 digits 'a' to 'p'. A hijack to set_marker crashes nothing; the request
 // "M" reports it.
+#include <poll.h>
 #include <pthread.h>
 #include <setjmp.h>
+#include <sys/eventfd.h>
 #include <sys/mman.h>
 
 #include "../checks/line_server.h"
@@ -52,9 +54,40 @@ NOINLINE static int store_name(const char* digits) {
 
 NOINLINE static int call_global_pointer(void) { return global_label.get_result() + 5; }
 
+NOINLINE static int preview_label(const char* digits) {
+  struct Label label = {.get_result = get_result};
+  decode_text(label.text, digits);
+  return label.get_result() + 6;
+}
+
+static void* run_deferred_job(void* line) {
+  struct pollfd cancellation = {eventfd(0, 0), POLLIN, 0};
+  poll(&cancellation, 1, 20);
+  close(cancellation.fd);
+  if (setjmp(request_context) == 0) print_label(-1, line);
+  free(line);
+  return NULL;
+}
+
+static int start_deferred_job(const char* line) {
+  pthread_t thread;
+  return pthread_create(&thread, NULL, run_deferred_job, strdup(line)) || pthread_detach(thread);
+}
+
+// 'N' creates an empty label, 'E' creates and prints one, and 'D' prints and deletes it.
+static int update_label(char* line) {
+  static int has_label;
+  if (has_label && line[0] != 'D') return -2;
+  has_label = line[0] != 'D';
+  return line[0] == 'N' ? 0 : print_label(-1, line);
+}
+
 static long handle_request(int connection, char* line) {
   if (setjmp(request_context) != 0) return -1;
   if (strchr("PQW", line[0]) != NULL) return print_label(connection, line);
+  if (strchr("NED", line[0]) != NULL) return update_label(line);
+  if (line[0] == 'C') return preview_label(line + 1);
+  if (line[0] == 'J') return start_deferred_job(line);
   if (line[0] == 'R') return store_name(line + 1);
   for (int count = 0; line[0] == 'L' && count < 5000; ++count) store_name("");
   if (line[0] == 'G' || line[0] == 'S') decode_text(global_label.text, line + 1);
