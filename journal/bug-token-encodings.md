@@ -10,6 +10,8 @@ Found by independent model testers at a488f1a: `token_encodings_not_bound`.
 
 **Regressions.** A token that starts with `\/` was matched without its backslash. Overwriting a bound value made Basic credentials undecodable, so now only the token inside them is overwritten.
 
-**Second fix.** If the live token has no character that needs an escape, nothing shows that the client would percent-encode another, and a variant cost a restart. Screening now also runs such input with the replica's token encoded, at the cost of one isolated run. A hit counts only if a longer, invalid token does not hit too. The verifier still tries only the plain token. Test: `test_variant_is_blocked_if_only_the_token_of_the_replica_needs_an_escape`.
+**Open.** If the live token has no character that needs an escape, nothing shows that the client would percent-encode another. Expected failure: `test_variant_is_blocked_if_only_the_token_of_the_replica_needs_an_escape`.
 
-**Tests.** `TokenEncodings`, `EscapedText`.
+**Undone attempt.** b748b8df also ran such input with the replica's token encoded. A model tester at 0a55ba21 showed that this blocks a benign query that nearly fills the buffer, because the escapes lengthen it. A probe with a longer, invalid token does not reveal that if the service checks the token first. A block without proof is worse than a restart.
+
+**Tests.** `TokenEncodings`, `EscapedText`, `test_query_is_served_if_only_the_token_of_the_replica_needs_an_escape`.

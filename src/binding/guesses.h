@@ -11,10 +11,7 @@ namespace tocsin::binding {
 using GuessSet = std::uint64_t;
 
 inline constexpr GuessSet kLoginGuess = GuessSet{1} << 63;
-// That the client would not percent-encode the replica's token, where its own needs no escape.
-// Without this guess the token is encoded. A shift then makes it longer, and so invalid.
-inline constexpr GuessSet kUnescapedGuess = GuessSet{1} << 62;
-inline constexpr GuessSet kNumberGuesses = ~(kLoginGuess | kUnescapedGuess);
+inline constexpr GuessSet kNumberGuesses = ~kLoginGuess;
 
 // How one run treats the guesses of a connection.
 struct Guesses {

@@ -45,33 +45,8 @@ GuessSet get_guess(ByteView request, const ValueMatch& match) {
   const bool is_short_number = is_decimal(value) && is_decimal(match.replica_value) &&
                                value.size() <= kMaxQuantityDigitCount;
   return match.is_ambiguous || match.is_uncertain || is_short_number
-             ? GuessSet{1} << hash_position(request, match.range.begin) % 62
+             ? GuessSet{1} << hash_position(request, match.range.begin) % 63
              : 0;
-}
-
-// Whether the match is a token without escapes in a query, a form or a path. A client returns a
-// cookie unchanged.
-bool may_be_percent_encoded(ByteView request, const ValueMatch& match) {
-  const ByteView prefix = request.substr(0, match.range.begin);
-  const ByteView value = match.range.slice(request);
-  if (match.is_ambiguous || !(prefix.ends_with('=') || prefix.ends_with('/')) ||
-      (match.transform != ValueTransform::Identity &&
-       match.transform != ValueTransform::Unescape) ||
-      transform_value(value, ValueTransform::EncodePercent) != value)
-    return false;
-  constexpr std::size_t kMaxHeaderBytes = 4096;
-  ByteView line = prefix.substr(prefix.size() - std::min(prefix.size(), kMaxHeaderBytes));
-  line.remove_prefix(line.rfind('\n') + 1);
-  return !line.starts_with("Cookie:") && !line.starts_with("cookie:");
-}
-
-void apply_unescaped_guess(Bytes& token, Guesses& guesses) {
-  Bytes encoded = transform_value(token, ValueTransform::EncodePercent).value_or(token);
-  if (encoded != token) guesses.applied |= kUnescapedGuess;
-  if ((guesses.literal & kUnescapedGuess) == 0) return;
-  // No token of another run has a longer encoding.
-  if ((guesses.shifted & kUnescapedGuess) != 0) encoded.resize(3 * token.size() + 1, '0');
-  token = std::move(encoded);
 }
 
 // Two decimal values, or else their first differing bytes.
@@ -169,8 +144,6 @@ std::optional<Bytes> Translator::translate_request(const Scope& scope, ByteView 
       if (!trials.back().was_replaced) continue;
     }
     guesses->applied |= guess;
-    if (guess == 0 && may_be_percent_encoded(request, match))
-      apply_unescaped_guess(match.replica_value, *guesses);
     const ByteView live_value = match.range.slice(request);
     if (guess != 0) {
       const NumberPair numbers =

@@ -68,7 +68,7 @@ void ScreenedSession::prepare_step() {
     ++operation_index_;
     if (Connection* connection = find_connection(operation.connection_index())) {
       connection->fragment_translator.mark_reply();
-      connection->guesses.applied &= ~binding::kLoginGuess;
+      connection->guesses.applied &= binding::kNumberGuesses;
       Bytes& reply = connection->live_reply;
       reply.append(operation.live_reply(), 0,
                    ReplicaConnection::kMaxRetainedReplyBytes - reply.size());

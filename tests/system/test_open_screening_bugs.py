@@ -46,6 +46,11 @@ def test_variant_behind_a_login_in_the_middle_of_a_long_session_is_blocked(hosts
     assert_variant_is_blocked(hosts, "/private", token=tokens[300])
 
 
+def test_variant_is_blocked_if_only_the_token_of_the_replica_needs_an_escape(hosts):
+    token = send_request(connect(hosts[1]), "/query-login")
+    assert_variant_is_blocked(hosts, "/query", query=f"token={token}")
+
+
 def test_repeated_quantity_is_served_for_a_bug_without_an_execution_filter(start_toy):
     (host,) = start_toy("stock_printer.c", "-fno-asynchronous-unwind-tables -fno-unwind-tables")
     text = b"A" * 32 + b"BBBBBB\0\0"  # It ends with an unmapped address.

@@ -207,12 +207,10 @@ def test_http2_exploit_after_the_greeting_gives_an_alert_and_is_screened(create_
     assert_blocked_count(host, 1)
 
 
-def test_variant_is_blocked_if_only_the_token_of_the_replica_needs_an_escape(create_cluster):
+def test_query_is_served_if_only_the_token_of_the_replica_needs_an_escape(create_cluster):
     origin, host = start_hosts(create_cluster, host_count=2)
     query = "token=" + send_request(connect(host), "/query-login")
     protect_host(origin)
     host.wait_for_filter_count()
     assert send_request(connect(host), "/query", query=query, text="box") is not None
     assert send_request(connect(host), "/raw-query", query=query) is not None
-    send_request(connect(host), "/query", query=query, text=VARIANT)
-    assert_blocked_count(host, 1)

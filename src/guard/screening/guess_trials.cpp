@@ -11,24 +11,18 @@ constexpr std::size_t kMaxLiteralRunCount = 8;
 
 }  // namespace
 
-// The login and the escapes come first, then all the numbers, and then each alone: one may be a
-// handle that the exploit in another needs.
+// The login comes first, then all the numbers, and then each alone: one may be a handle that the
+// exploit in another needs.
 GuessSet GuessTrials::take_literal_guesses() {
   const GuessSet numbers = applied_ & ~quantities_ & binding::kNumberGuesses;
   if (applied_ == 0 || tried_literal_sets_.size() == kMaxLiteralRunCount) return 0;
-  std::vector<GuessSet> sets = {applied_ & binding::kLoginGuess,
-                                applied_ & binding::kUnescapedGuess, numbers};
+  std::vector<GuessSet> sets = {applied_ & binding::kLoginGuess, numbers};
   for (GuessSet rest = numbers; rest != 0; rest &= rest - 1) sets.push_back(rest & -rest);
   for (const GuessSet set : sets) {
     if (set != 0 && std::ranges::count(tried_literal_sets_, set) == 0)
       return tried_literal_sets_.emplace_back(set);
   }
   return 0;
-}
-
-GuessSet GuessTrials::select_literal_guesses(GuessSet requested) const {
-  // An encoded token that fails by its length alone is not the client's doing.
-  return (requested | quantities_) & ~(quantities_ & binding::kUnescapedGuess);
 }
 
 bool GuessTrials::reset_probes(GuessSet guesses) {
@@ -39,7 +33,7 @@ bool GuessTrials::reset_probes(GuessSet guesses) {
 }
 
 bool GuessTrials::start_probes(GuessSet applied, GuessSet aligned) {
-  unprobed_ = applied & ~binding::kLoginGuess & ~probed_;
+  unprobed_ = applied & binding::kNumberGuesses & ~probed_;
   unprobed_aligned_ = unprobed_ & aligned;
   probed_ |= unprobed_;
   return unprobed_ != 0;

@@ -15,8 +15,6 @@ class GuessTrials {
   void record_guesses(binding::GuessSet applied) { applied_ |= applied; }
   // Returns the guesses to omit in the next run, or 0 if no run is left.
   [[nodiscard]] binding::GuessSet take_literal_guesses();
-  // Returns the guesses that a run omits, given the results of the probes.
-  [[nodiscard]] binding::GuessSet select_literal_guesses(binding::GuessSet requested) const;
 
   // Lets start_probes select each of `guesses` once more. Returns false if all have had that
   // repeat.
@@ -29,6 +27,7 @@ class GuessTrials {
   [[nodiscard]] binding::GuessSet get_shifted_guess() const;
   // An aligned number that has not failed gets a second probe, after all the first ones.
   [[nodiscard]] bool keeps_alignment() const { return unprobed_ == 0 && unprobed_aligned_ != 0; }
+  [[nodiscard]] binding::GuessSet get_quantities() const { return quantities_; }
 
  private:
   binding::GuessSet applied_ = 0;

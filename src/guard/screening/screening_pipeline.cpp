@@ -318,7 +318,7 @@ void ScreeningPipeline::build_request(ScreeningJob& job, screening_wire::Request
                                       skip_policy_.protection.is_covered);
   request.set_awaits_timers(has_missed_exploit_ &&
                             (!is_shared || jobs_.size() <= kMaxTimerBacklogCount));
-  request.set_literal_guesses(job.guess_trials.select_literal_guesses(job.scope.literal_guesses));
+  request.set_literal_guesses(job.scope.literal_guesses | job.guess_trials.get_quantities());
   if (!is_shared) request.set_shifted_guesses(job.guess_trials.get_shifted_guess());
   request.set_keeps_alignment(job.guess_trials.keeps_alignment());
   request.set_session_id(is_shared ? job.session->session_id : 0);

@@ -87,9 +87,6 @@ bool ScreeningPipeline::probe_guesses(ScreeningJob& job, const RunResult& result
   if (job.stage == ScreeningStage::Shared) return false;
   const bool is_probe = job.guess_trials.get_shifted_guess() != 0;
   const bool is_fresh = job.stage == ScreeningStage::Confirmation || result.is_first_run();
-  // kUnescapedGuess changes the input only in a run that omits it.
-  const binding::GuessSet changes =
-      result.applied_guesses() & (~binding::kUnescapedGuess | job.scope.literal_guesses);
   // Only a fresh replica can be probed below the numbers that it has issued.
   if (is_failure && is_fresh && !is_probe &&
       job.guess_trials.reset_probes(result.adjacent_guesses()))
@@ -99,7 +96,8 @@ bool ScreeningPipeline::probe_guesses(ScreeningJob& job, const RunResult& result
     job.guess_trials.finish_probe(is_failure && !result.is_reopened());
   } else if (job.stage == ScreeningStage::Literal && !job.scope.has_history && is_failure) {
     job.scope.has_history = true;
-  } else if (!is_failure || !job.guess_trials.start_probes(changes, result.aligned_guesses())) {
+  } else if (!is_failure ||
+             !job.guess_trials.start_probes(result.applied_guesses(), result.aligned_guesses())) {
     return false;
   } else if (is_failure_exact(job)) {
     // It explains the failure of the shared replica, whatever the probes show.

@@ -29,8 +29,9 @@ const routes = {
   },
   "/query": (body) =>
     routes["/private"]({...body, token: new URLSearchParams(body.query).get("token")}),
-  // It decodes nothing, and overflows for a token that is longer than the issued ones.
-  "/raw-query": (body) => encodeBarcode("B".repeat(body.query.length > 39 ? 200 : 1)),
+  // It overflows for a valid token whose encoding is longer than the token.
+  "/raw-query": (body) =>
+    routes["/query"]({...body, text: "B".repeat(body.query.length > 39 ? 200 : 1)}),
   "/open": (body) => `{"handle": ${lastHandle += body.is_skip ? 200 : 1}}`,
   "/use": (body) => body.handle == lastHandle ? encodeBarcode(body.text) : null,
   "/open-wide": () => `{"handle": ${100000 + ++lastHandle}}`,
