@@ -121,6 +121,17 @@ void add_differing_runs(ByteView live, ByteView replica, ByteRange segment,
   }
 }
 
+// An error message has too few unprintable bytes, and a length or a status code too many NULs.
+bool resembles_random_bytes(ByteView value) {
+  constexpr std::ptrdiff_t kMinRandomBytes = 4;
+  const std::ptrdiff_t size = std::ssize(value);
+  const auto is_unprintable = [](unsigned char byte) {
+    return byte != 0 && (byte < ' ' || byte > '~');
+  };
+  return size >= kMinRandomBytes && 4 * std::ranges::count(value, '\0') < size &&
+         5 * std::ranges::count_if(value, is_unprintable) > size;
+}
+
 std::vector<ValuePair> find_binary_values(ByteView live, ByteView replica) {
   const std::vector<ValuePair> text_values = find_text_in_binary(live, replica);
   std::vector<ValuePair> values = text_values;
@@ -140,7 +151,11 @@ std::vector<ValuePair> find_binary_values(ByteView live, ByteView replica) {
       live_size == replica_size ? live_size : std::min({live_size, replica_size, kMaxAlignedBytes});
   add_differing_runs(live, replica, {previous.live.end, previous.live.end + size},
                      previous.replica.end, values);
-  for (ValuePair& value : values) value.is_uncertain = !value.is_text && live_size != replica_size;
+  for (ValuePair& value : values) {
+    value.is_uncertain = !value.is_text && live_size != replica_size &&
+                         !(resembles_random_bytes(value.live.slice(live)) &&
+                           resembles_random_bytes(value.replica.slice(replica)));
+  }
   return values;
 }
 
