@@ -52,8 +52,8 @@ std::string_view describe_residual_variants(CheckKind kind) {
 
 std::string_view to_string(CheckKind kind) {
   static constexpr std::array kNames = {
-      "frame",      "stack-copies", "stack-stores",   "heap-copies",   "heap-stores", "transfer",
-      "code-entry", "code-data",    "code-overwrite", "critical-call", "heap-offset"};
+      "frame",    "stack-copies", "stack-stores", "heap-copies",    "heap-stores",
+      "transfer", "code-entry",   "code-data",    "code-overwrite", "critical-call"};
   return kNames.at(static_cast<std::size_t>(kind) - 1);
 }
 
@@ -94,7 +94,7 @@ Result<ExecutionFilter> decode_execution_filter(ByteView encoding) {
       {}, message.covers_bug(), message.limitation(), message.first_alert_unix_ms()};
   for (const execution_wire::Check& check : message.checks()) {
     if (check.kind() < static_cast<std::uint32_t>(CheckKind::Frame) ||
-        check.kind() > static_cast<std::uint32_t>(CheckKind::HeapOffset)) {
+        check.kind() > static_cast<std::uint32_t>(CheckKind::CriticalCall)) {
       return make_error("execution check has unknown kind={}", check.kind());
     }
     TOCSIN_RETURN_IF_ERROR(check_text("module", check.module()));

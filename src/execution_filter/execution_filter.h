@@ -46,9 +46,6 @@ enum class CheckKind : std::uint8_t {
   // An execve that has every such function of the filter on its stack runs only programs that the
   // service names itself.
   CriticalCall,
-  // The call passes an allocation's address plus an offset, and the callee's checked copy to that
-  // sum starts inside the allocation.
-  HeapOffset,
 };
 
 // Identifies a function in a build in which it has another position.

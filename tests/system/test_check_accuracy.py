@@ -322,15 +322,6 @@ def test_binary_file_allows_only_the_start_of_an_old_string(start_toy, tmp_path)
     assert_hits_live_check(host, b"/usr/bin/nproc")
 
 
-@pytest.mark.parametrize("flags", ["", "-O0", "-Os", "-fno-omit-frame-pointer"])
-def test_heap_offset_that_a_caller_adds_is_checked(start_toy, flags):
-    host = start_toy("heap_offset.c", f"-DCOPY=copy_fragment {flags}")
-    raise_alert(host, b"0000 " + b"A" * 64)
-    assert run_session(host.port, b"0000 a", b"0016 b", b"0039 c", b"2064 ") == [b"OK"] * 4
-    assert send_trigger(host, b"2064 BBBBBBBB") != [b"OK"]
-    assert_hits_live_check(host, b"0100 BBBBBBBB")
-
-
 @pytest.mark.parametrize("method", ["spill", "cold_path", "distance", "short_distance"])
 def test_copy_may_leave_the_allocation_of_a_biased_pointer(start_toy, method):
     host = start_toy("hidden_bias.c", f"-DFILL_ROW=fill_by_{method}")

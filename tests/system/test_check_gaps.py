@@ -33,8 +33,8 @@ def test_overflow_within_the_locals_is_stopped(start_toy):
     assert send_trigger(host, b"B" * 33) != [b"OK 1"]
 
 
-def test_wide_heap_offset_that_a_caller_adds_is_checked(start_toy):
-    host = start_toy("heap_offset.c", "-DCOPY=copy_fragment -DPARSE_OFFSET=atol")
+def test_heap_offset_that_a_caller_adds_is_checked(start_toy):
+    host = start_toy("heap_offset.c", "-DCOPY=copy_fragment")
     raise_alert(host, b"0000 " + b"A" * 64)
     assert send_trigger(host, b"2064 BBBBBBBB") != [b"OK"]
 

@@ -5,7 +5,6 @@
 
 #include "execution_filter/linux/code/function_code.h"
 #include "execution_filter/linux/code/library_copies.h"
-#include "execution_filter/linux/code/pointer_flow.h"
 
 namespace tocsin {
 namespace {
@@ -208,30 +207,7 @@ class CheckSelector {
       if (is_allocator_function(*images_.find_module(location.module), location.offset))
         return make_error("the allocator makes the write, at {}", to_string(location));
     }
-    // A function that copies by a tail call has no frame.
-    for (const std::size_t distance : {0, 1})
-      add_heap_offset(find_instruction(frames, find_service_frame(frames) + distance));
     return {};
-  }
-
-  // Adds a check if the call computes the destination for a function whose copies are checked.
-  void add_heap_offset(const CodeAddress& location) {
-    const std::optional<Instruction> call = decode_location(location);
-    if (!call || !call->direct_target) return;
-    const ModuleImage& image = *images_.find_module(location.module);
-    const auto is_in_callee = [&](const ExecutionCheck& check) {
-      return check.kind != CheckKind::HeapOffset && check.location.module == location.module &&
-             find_function_entry(image, check.location.offset) == call->direct_target;
-    };
-    if (checks_.size() >= kMaxExecutionCheckCount || std::ranges::none_of(checks_, is_in_callee))
-      return;
-    const auto argument = find_destination_argument(image, *call);
-    if (!argument) return;
-    const auto caller = decode_function(image, location.offset);
-    if (!caller) return;
-    const auto addition = PointerFlow(image, *caller).find_addition(location.offset, *argument);
-    if (addition && addition->has_narrow_offset)
-      std::ignore = add_check(CheckKind::HeapOffset, location);
   }
 
   // Adds the outermost function first.

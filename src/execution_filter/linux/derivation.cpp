@@ -71,8 +71,6 @@ class Trial final : public StopHandler {
   }
 
   [[nodiscard]] bool has_hit() const { return handler_ && handler_->get_hit(); }
-  // Whether the copy started outside the allocation to whose address its caller added an offset.
-  [[nodiscard]] bool has_displaced_copy() const { return has_displaced_copy_; }
   // Whether a check has judged a frame from the service's start.
   [[nodiscard]] bool has_adopted_frame() const { return has_adopted_frame_; }
 
@@ -81,8 +79,6 @@ class Trial final : public StopHandler {
     const Registers registers = read_registers(task_id).value_or(Registers{});
     const auto request = static_cast<runtime::Request>(registers.rdi);
     has_adopted_frame_ |= request == runtime::Request::AdoptFrame;
-    has_displaced_copy_ |=
-        request == runtime::Request::ReportHit && registers.rcx == runtime::kLimitToCallerBase;
     if (request == runtime::Request::VerifyTarget && targets_.size() < kMaxExecutionCheckCount)
       targets_.push_back(images_->read_modules(task_id).to_code_address(registers.rcx));
   }
@@ -103,7 +99,6 @@ class Trial final : public StopHandler {
   std::optional<ExecutionFilterHandler> handler_;
   std::vector<CodeAddress> targets_;
   bool has_adopted_frame_ = false;
-  bool has_displaced_copy_ = false;
 };
 
 ExecutionFilter make_empty_filter(std::string_view limitation) {
@@ -142,15 +137,10 @@ Result<ExecutionFilter> select_and_try_checks(const Violation& violation,
     if (outcome.end == ReplayEnd::Timeout) {
       return make_error("the trial of the execution filter reached {}", outcome.detail);
     }
-    // Then the offset may be a distance between allocations, as in a self-relative pointer.
-    const auto is_offset_check = [](const auto& check) {
-      return check.kind == CheckKind::HeapOffset;
-    };
-    if (trial.has_displaced_copy() && std::erase_if(filter.checks, is_offset_check) != 0) continue;
     const std::string limitation = trial.find_limitation(outcome);
     needs_probe |= trial.has_adopted_frame();
     if (limitation.empty()) break;
-    if (trial_count >= kMaxTrialCount || !trial.add_tail_call_checks())
+    if (trial_count == kMaxTrialCount || !trial.add_tail_call_checks())
       return make_empty_filter(limitation);
   }
   add_function_signatures(*images, filter);

@@ -34,8 +34,7 @@ Result<> add_filter(const BugId& bug_id, const ExecutionFilter& filter, FilterPl
   bool has_writer = false;
   for (const ExecutionCheck& original : filter.checks) {
     const std::vector<ExecutionCheck> copies = list_check_copies(*plans.images, filter, original);
-    // The other checks stay useful after an update has changed the caller.
-    if (copies.empty() && original.kind != CheckKind::HeapOffset)
+    if (copies.empty())
       return make_error("{}{}", kMissingCodeFailure, to_string(original.location));
     if (original.kind == CheckKind::CriticalCall) {
       const auto& [module, offset] = copies.front().location;

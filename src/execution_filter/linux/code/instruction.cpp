@@ -154,11 +154,6 @@ std::optional<Instruction> decode_instruction(ByteView code, std::uint64_t offse
   }
   if (instruction.assigned_register != runtime::kNoRegister && decoded.operand_width == 64)
     describe_sum(decoded.mnemonic, operands[1], instruction);
-  if (decoded.mnemonic == ZYDIS_MNEMONIC_CDQE) {
-    instruction.extended_register = runtime::kRax;
-  } else if (decoded.operand_width == 32 || decoded.mnemonic == ZYDIS_MNEMONIC_MOVSXD) {
-    instruction.extended_register = instruction.assigned_register;
-  }
   const auto& immediate = decoded.raw.imm[0];
   if (immediate.is_relative) {
     instruction.direct_target = instruction.get_end() + immediate.value.s;

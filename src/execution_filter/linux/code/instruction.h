@@ -39,9 +39,7 @@ struct Instruction {
   runtime::Register assigned_register =
       runtime::kNoRegister;                                  // written_register, if it is general.
   runtime::Register source_register = runtime::kNoRegister;  // Likewise for stored_register.
-  // The register that it sets to the extension of a value of at most 32 bits.
-  runtime::Register extended_register = runtime::kNoRegister;
-  std::optional<runtime::Operand> load;  // The address that it reads.
+  std::optional<runtime::Operand> load;                      // The address that it reads.
   // A 64-bit mov, add or lea that sets assigned_register to `addend` plus `summand`, and perhaps a
   // constant. `summand` is absent from a copy.
   runtime::Register addend = runtime::kNoRegister;

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <span>
 
-#include "execution_filter/linux/code/library_copies.h"
-
 namespace tocsin {
 namespace {
 
@@ -127,21 +125,6 @@ PointerFlow::Origins PointerFlow::list_origins(std::size_t index, Variable varia
   return origins;
 }
 
-bool PointerFlow::is_narrow(std::size_t index, Register source) const {
-  while (source != kNoRegister && list_predecessors(index) == std::vector{index - 1}) {
-    const Instruction& previous = code_[--index];
-    if (previous.extended_register == source) return true;
-    if (previous.flow == ControlFlow::Call &&
-        std::ranges::count(runtime::kCalleeSavedRegisters, source) == 0)
-      break;
-    if (previous.assigned_register != source) continue;
-    const char opcode = get_opcode(previous);
-    source =
-        opcode == kMoveFromRegister || opcode == kMoveToRegister ? previous.addend : kNoRegister;
-  }
-  return false;
-}
-
 std::optional<PointerAddition> PointerFlow::find_addition(std::uint64_t offset,
                                                           Register source) const {
   const Instruction* const addition = find_pointer_addition(code_, find_index(offset), source);
@@ -157,42 +140,12 @@ std::optional<PointerAddition> PointerFlow::find_addition(std::uint64_t offset,
   return PointerAddition{
       *addition, !list_origins(index, {addition->addend}).empty(),
       definition == Definition::External ||
-          (definition == Definition::Copied && !list_origins(index, variable).empty()),
-      is_narrow(index, addition->addend) ||
-          (!summand.is_indirect && is_narrow(index, variable.number))};
-}
-
-std::optional<Register> PointerFlow::find_argument(std::uint64_t offset, Register source) const {
-  const std::size_t index = find_index(offset);
-  const Origins origins = index < code_.size() ? list_origins(index, {source}) : Origins();
-  if (origins.size() != 1 || std::ranges::count(runtime::kArgumentRegisters, *origins.begin()) == 0)
-    return std::nullopt;
-  return *origins.begin();
+          (definition == Definition::Copied && !list_origins(index, variable).empty())};
 }
 
 bool is_buffer_copy(const runtime::WriteRule& write) {
   return (write.is_call || write.length == runtime::WriteLength::Counted) &&
          write.destination_kind == runtime::DestinationKind::Buffer;
-}
-
-std::optional<Register> find_destination_argument(const ModuleImage& image,
-                                                  const Instruction& call) {
-  if (call.flow != ControlFlow::Call || !call.direct_target) return std::nullopt;
-  const auto fragments = decode_function(image, *call.direct_target);
-  if (!fragments) return std::nullopt;
-  const PointerFlow flow(image, *fragments);
-  std::set<Register> arguments;
-  for (const CodeFragment& fragment : *fragments) {
-    for (const Instruction& instruction : fragment) {
-      const auto write = instruction.store
-                             ? instruction.store
-                             : find_library_copy(find_imported_callee(image, instruction));
-      if (!write || !is_buffer_copy(*write)) continue;
-      if (const auto argument = flow.find_argument(instruction.offset, write->destination.base))
-        arguments.insert(*argument);
-    }
-  }
-  return arguments.size() == 1 ? std::optional(*arguments.begin()) : std::nullopt;
 }
 
 }  // namespace tocsin

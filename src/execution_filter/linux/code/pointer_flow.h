@@ -14,8 +14,6 @@ struct PointerAddition {
   Instruction instruction;
   bool is_addend_unbiased = false;
   bool is_summand_unbiased = false;
-  // One operand has only 32 bits, so it is not the distance between two arbitrary allocations.
-  bool has_narrow_offset = false;
 };
 
 class PointerFlow {
@@ -23,12 +21,9 @@ class PointerFlow {
   // `fragments` is a result of decode_function.
   PointerFlow(const ModuleImage& image, const std::vector<CodeFragment>& fragments);
 
-  // Both describe the value of `source` before the instruction at `offset`, on every path.
+  // Describes the value of `source` before the instruction at `offset`, on every path.
   [[nodiscard]] std::optional<PointerAddition> find_addition(std::uint64_t offset,
                                                              runtime::Register source) const;
-  // Returns the register in which the function has received the value.
-  [[nodiscard]] std::optional<runtime::Register> find_argument(std::uint64_t offset,
-                                                               runtime::Register source) const;
 
  private:
   // A register, or with kNoRegister the word at `displacement` from the frame pointer.
@@ -48,7 +43,6 @@ class PointerFlow {
   // For Definition::Copied, both set `variable` to what has the value before the instruction.
   Definition follow_load(const Instruction& instruction, Variable& variable) const;
   Definition follow_instruction(const Instruction& instruction, Variable& variable) const;
-  [[nodiscard]] bool is_narrow(std::size_t index, runtime::Register source) const;
   [[nodiscard]] Origins list_origins(std::size_t index, Variable variable) const;
 
   const ModuleImage& image_;
@@ -59,8 +53,5 @@ class PointerFlow {
 
 // Whether the write is a library copy or a `rep` instruction with one destination.
 [[nodiscard]] bool is_buffer_copy(const runtime::WriteRule& write);
-// Returns the argument that the function which `call` enters uses as the destination of its copies.
-[[nodiscard]] std::optional<runtime::Register> find_destination_argument(const ModuleImage& image,
-                                                                         const Instruction& call);
 
 }  // namespace tocsin

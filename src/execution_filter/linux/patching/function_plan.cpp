@@ -83,9 +83,6 @@ class HookSelector {
       case CheckKind::CodeOverwrite:
         add_code_write(fragment, position);
         return {};
-      case CheckKind::HeapOffset:
-        add_passed_pointer(*position);
-        return {};
       default:
         add_limited_write(fragment, position);
         return {};
@@ -216,8 +213,6 @@ class HookSelector {
     const PointerFlow flow(image_, fragments_);
     if (add_base_pointer(flow.find_addition(position->offset, write->destination.base)))
       add_step(*position, runtime::kLimitToAllocation).has_base = true;
-    if (flow.find_argument(position->offset, write->destination.base))
-      add_step(*position, runtime::kLimitToCallerBase);
   }
 
   bool add_base_pointer(const std::optional<PointerAddition>& addition) {
@@ -228,14 +223,6 @@ class HookSelector {
     hook.is_addend_unbiased = addition->is_addend_unbiased;
     hook.is_target_unbiased = addition->is_summand_unbiased;
     return true;
-  }
-
-  void add_passed_pointer(const Instruction& call) {
-    if (call.offset != current_->check.location.offset) return;
-    const std::optional<runtime::Register> argument = find_destination_argument(image_, call);
-    if (argument &&
-        add_base_pointer(PointerFlow(image_, fragments_).find_addition(call.offset, *argument)))
-      add_step(call, runtime::kPassBase).addend = *argument;
   }
 
   void add_code_write(const CodeFragment& fragment, Position position) {

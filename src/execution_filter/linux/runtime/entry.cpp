@@ -66,19 +66,11 @@ bool run_steps(Context& context, const Hook& hook, ThreadRecord& thread) {
   if (steps & kVerifyInput) verify_input(context, thread);
   if (steps & kRestoreStack) restore_stack(context, hook);
   if (steps & kRecordFrame) record_frame(context, hook);
-  if (steps & kEnterWriter) {
-    thread.allocation_end = 0;
-    thread.received_sum = thread.passed_sum;
-    thread.passed_sum = {};
-  }
+  if (steps & kEnterWriter) thread.allocation_end = 0;
   if (steps & kEndSkipping) thread.skip_end = 0;
   if (steps & kVerifyFrame) verify_frame(context, hook, thread);
   if (steps & kFailFrame) call_tracer(Request::ReportHit, hook, kVerifyFrame);
   if (steps & kRecordBase) record_base(context, hook, thread);
-  if (steps & kPassBase) {
-    thread.passed_sum = {thread.base_pointer, context.registers[hook.addend]};
-    thread.base_pointer = 0;
-  }
   if (steps & kSaveStack) save_stack(context, hook);
   bool is_skipped = (steps & kWriteSteps) && check_write(context, hook, thread);
   if (hook.has_base) thread.base_pointer = 0;

@@ -43,8 +43,6 @@ enum Step : std::uint32_t {
   kVerifyCode = 1U << 15,
   kReleaseFrame = 1U << 16,
   kRecordBase = 1U << 17,  // The instruction adds an offset to the pointer for a checked copy.
-  kPassBase = 1U << 18,    // The call passes that sum to the function that copies.
-  kLimitToCallerBase = 1U << 19,  // The copy's destination is an argument.
 };
 
 // base + index * scale + displacement, or the word at that address.
@@ -106,8 +104,7 @@ struct Hook {
   FrameRule frame;                       // Known only in a function that has a Frame check.
   WriteRule write;
   Operand target;
-  // kRecordBase: the instruction adds it and `target`. kPassBase: the argument with the sum.
-  Register addend = kNoRegister;
+  Register addend = kNoRegister;  // kRecordBase: the instruction adds it and `target`.
   bool is_addend_unbiased = false, is_target_unbiased = false;
   bool has_base = false;  // A kRecordBase hook computes write.destination.
 };
@@ -165,17 +162,11 @@ struct ActiveFrame {
   const Hook* hook;
 };
 
-struct PointerSum {
-  std::uint64_t base_pointer, sum;
-};
-
 // The key is the thread pointer.
 struct alignas(128) ThreadRecord {
   ActiveFrame frame;  // The last one that made a call.
   std::uint64_t allocation_begin, allocation_end, allocation_header;
   std::uint64_t base_pointer;          // From kRecordBase, until the copy.
-  PointerSum passed_sum;               // From kPassBase, until the callee's kEnterWriter.
-  PointerSum received_sum;             // From there, until the next kEnterWriter.
   std::uint64_t skip_begin, skip_end;  // What has been skipped of an overflow.
   std::uint64_t skip_generation;       // They are void unless this equals State::skip_generation.
   // A call with WriteLength::Input that may overflow.

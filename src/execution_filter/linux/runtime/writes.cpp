@@ -132,9 +132,6 @@ Overflow find_overflow(const Context& context, const Hook& hook, ThreadRecord& t
   }
   if ((hook.steps & kLimitToAllocation) == 0) return {};
   // A write that starts in another allocation, or in none, has no valid byte.
-  if ((hook.steps & kLimitToCallerBase) != 0 && thread.received_sum.sum == begin &&
-      leaves_allocation(hook, thread.received_sum.base_pointer, begin))
-    return {begin, &hook, kLimitToCallerBase};
   const bool is_displaced = hook.has_base && leaves_allocation(hook, thread.base_pointer, begin);
   return {is_displaced ? begin : find_allocation_limit(hook, thread, begin, end), &hook,
           kLimitToAllocation};

@@ -23,9 +23,6 @@ NOINLINE void store_fragment(char* buffer, long offset, const char* text, long l
   memcpy(buffer + offset, text, length); /* Planted bug: no range check. */
   stored_bytes += length;
 }
-#ifndef PARSE_OFFSET
-#define PARSE_OFFSET atoi
-#endif
 #ifndef COPY
 #define COPY memcpy
 #endif
@@ -35,7 +32,7 @@ NOINLINE static void handle_request(int connection, const char* line, int length
 #ifdef HAS_BRANCH
   store_fragment(content, atoi(line), line + 5, length - 5);
 #else
-  COPY(content + PARSE_OFFSET(line), line + 5, length - 5); /* Planted bug: no range check. */
+  COPY(content + atoi(line), line + 5, length - 5); /* Planted bug: no range check. */
 #endif
   free(scratch);
   scratch = malloc(2000);

@@ -49,8 +49,9 @@ NOINLINE void fill_by_distance(char* table, const char* text, long length, long 
 }
 
 NOINLINE void fill_by_short_distance(char* table, const char* text, long length, long offset) {
-  short_distance = (int)((long)table - kRowBytes + offset - (long)title);
-  copy_text((char*)((long)title + short_distance), text, length);
+  origin = offset == 4L * kRowBytes ? table : title;
+  short_distance = (int)((long)table - kRowBytes + offset - (long)origin);
+  copy_text((char*)((long)origin + short_distance), text, length);
   __asm__ volatile("" : : : "memory");
 }
 
