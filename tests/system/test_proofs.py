@@ -340,12 +340,6 @@ def test_threaded_replica_drains_only_an_unread_queue(start_toy, access_mode, ha
     assert expected in submit_alert(host, b"A" * 120, BUFFER_OVERFLOW)
 
 
-def test_replica_can_create_a_bounded_number_of_memory_files(start_toy):
-    flags = "-DCONDITION=count_memory_files()==3 -DACTION=copy_label(line)"
-    (host,) = start_toy("program_runner.c", flags)
-    assert "verified" in submit_alert(host, b"A" * 120, BUFFER_OVERFLOW)
-
-
 def test_failed_login_raises_no_alert_through_the_replica_login(start_toy, data_path):
     data_path.write_text("admin livepassword")
     replica = {

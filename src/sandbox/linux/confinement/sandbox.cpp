@@ -279,26 +279,10 @@ void Sandbox::handle_startup_event(const TaskEvent& event) {
 void Sandbox::observe_syscall(int task_id, const Registers& registers) {
   replica_.has_signal_descriptor |=
       registers.orig_rax == SYS_signalfd || registers.orig_rax == SYS_signalfd4;
-  limit_memory_files(task_id, registers);
   observe_queue_syscall(task_id, registers);
   emulate_file_syscall(task_id, registers);
   if (context_.spec.user_id == 0)
     emulate_credential_syscall(task_id, registers, tasks_.get_credentials(task_id));
-}
-
-// A memfd's pages belong to no process, and it can outlive its descriptors in a mapping or a
-// socket. So each counts with its maximum size until the replica ends. The first is always
-// permitted.
-void Sandbox::limit_memory_files(int task_id, const Registers& registers) {
-  const ReplicaLimits& limits = context_.spec.settings.limits;
-  // A runtime that reserves a huge sparse file can fall back after an error, but not after SIGXFSZ.
-  if (registers.orig_rax == SYS_ftruncate && replica_.memory_file_count > 0 &&
-      registers.rsi > get_max_file_bytes(limits))
-    skip_syscall(task_id, registers, -EFBIG);
-  if (registers.orig_rax != SYS_memfd_create) return;
-  const auto max_count =
-      std::max<std::uint64_t>(1, limits.max_memory_bytes / get_max_file_bytes(limits));
-  if (++replica_.memory_file_count > max_count) skip_syscall(task_id, registers, -ENOSYS);
 }
 
 // A queue that no other task can read has its reader outside the service. Once it is full, messages

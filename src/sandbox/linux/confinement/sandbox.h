@@ -121,7 +121,6 @@ class Sandbox {
     std::vector<TimedWait> waits;
     std::set<int> frozen_ids;
     bool has_signal_descriptor = false;
-    std::uint64_t memory_file_count = 0;
     bool reads_posix_queue = false;
     std::set<std::uint64_t> received_queue_inodes;  // The queues given to mq_timedreceive.
     std::unique_ptr<Checkpoint> checkpoint;
@@ -134,7 +133,6 @@ class Sandbox {
   [[nodiscard]] Result<> advance_startup();
   void handle_startup_event(const TaskEvent& event);
   void observe_startup_syscall(int task_id);
-  void limit_memory_files(int task_id, const Registers& registers);
   void observe_queue_syscall(int task_id, const Registers& registers);
   [[nodiscard]] Result<> check_startup();
   [[nodiscard]] Error describe_startup_failure(const std::string& reason) const;

@@ -50,7 +50,7 @@ void set_kernel_limits(const ReplicaSpec& spec) {
   };
   set_limit(RLIMIT_CORE, 1);  // Unlike 0, this value also disables a core_pattern pipe.
   set_limit(RLIMIT_NPROC, std::uint64_t{limits.max_task_count} + 8);
-  set_limit(RLIMIT_FSIZE, get_max_file_bytes(limits));
+  set_limit(RLIMIT_FSIZE, limits.max_scratch_bytes + kMaxCopiedFileBytes);
   set_limit(RLIMIT_SIGPENDING, 1024);
   // One queue of the kernel's default size. The live service can share the user's quota of 800 KiB.
   set_limit(RLIMIT_MSGQUEUE, 82 << 10);

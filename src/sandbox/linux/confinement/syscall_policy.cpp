@@ -35,9 +35,9 @@ constexpr std::initializer_list<int> kCredentialQuerySyscalls = {
 
 // The replay observes these, and readiness follows from bind and listen.
 constexpr std::initializer_list<int> kObservedSyscalls = {
-    SYS_execve,       SYS_execveat,        SYS_bind,         SYS_listen,        SYS_signalfd,
-    SYS_signalfd4,    SYS_shmget,          SYS_inotify_init, SYS_inotify_init1, SYS_mq_open,
-    SYS_mq_timedsend, SYS_mq_timedreceive, SYS_memfd_create};
+    SYS_execve,        SYS_execveat,  SYS_bind,         SYS_listen,
+    SYS_signalfd,      SYS_signalfd4, SYS_shmget,       SYS_inotify_init,
+    SYS_inotify_init1, SYS_mq_open,   SYS_mq_timedsend, SYS_mq_timedreceive};
 
 // Each syscall that sends or arranges a signal, and the index of its signal argument.
 constexpr auto kSignalSyscalls = std::to_array<std::pair<int, unsigned>>(
@@ -57,10 +57,9 @@ void allow_files(SeccompPolicy& policy) {
   }
   // F_SETLEASE, which delays other processes' open, stays unlisted.
   for (const std::uint64_t command :
-       {F_DUPFD,      F_DUPFD_CLOEXEC, F_GETFD,     F_SETFD,     F_GETFL,     F_SETFL,
-        F_GETLK,      F_SETLK,         F_SETLKW,    F_OFD_GETLK, F_OFD_SETLK, F_OFD_SETLKW,
-        F_GETOWN,     F_SETOWN,        F_GETOWN_EX, F_SETOWN_EX, F_GETSIG,    F_SETSIG,
-        F_GETPIPE_SZ, F_SETPIPE_SZ,    F_ADD_SEALS, F_GET_SEALS}) {
+       {F_DUPFD,     F_DUPFD_CLOEXEC, F_GETFD,     F_SETFD,     F_GETFL,      F_SETFL,     F_GETLK,
+        F_SETLK,     F_SETLKW,        F_OFD_GETLK, F_OFD_SETLK, F_OFD_SETLKW, F_GETOWN,    F_SETOWN,
+        F_GETOWN_EX, F_SETOWN_EX,     F_GETSIG,    F_SETSIG,    F_GETPIPE_SZ, F_SETPIPE_SZ}) {
     policy.add_rule(kAllowSyscall, SYS_fcntl, {{1, Condition::Equal, command}});
   }
   policy.add_rules(kAllowSyscall, {SYS_stat, SYS_fstat, SYS_lstat, SYS_newfstatat, SYS_statx,
@@ -160,7 +159,6 @@ void trace_observed_syscalls(SeccompPolicy& policy) {
   for (const std::uint64_t command : {F_SETLK, F_SETLKW, F_OFD_SETLK, F_OFD_SETLKW}) {
     policy.add_rule(kTraceSyscall, SYS_fcntl, {{1, Condition::MaskedEqual, command}});
   }
-  policy.add_rule(kTraceSyscall, SYS_ftruncate);  // See Sandbox::limit_memory_files.
   // See read_shared_allocation_bytes. MAP_SHARED_VALIDATE includes the MAP_SHARED bit.
   policy.add_rule(kTraceSyscall, SYS_mmap, {{3, Condition::AllBitsSet, MAP_SHARED}});
   // Execution filters patch a library as it is loaded.
@@ -255,7 +253,7 @@ Result<SeccompProgram> compile_pool_owner_policy() {
   // Completing a sandbox whose root is built.
   policy.add_rule(kAllowSyscall, SYS_unshare,
                   {{0, Condition::Equal, CLONE_NEWUSER | CLONE_NEWNET | CLONE_NEWIPC}});
-  policy.add_rule(kAllowSyscall, SYS_personality);
+  policy.add_rules(kAllowSyscall, {SYS_personality, SYS_memfd_create});
   policy.add_rule(kAllowSyscall, SYS_socket,
                   {{0, Condition::Equal, AF_NETLINK}, {2, Condition::Equal, NETLINK_SOCK_DIAG}});
   // PAGEMAP_SCAN.

@@ -20,11 +20,6 @@ inline constexpr std::uint16_t kDefaultReplicaPort = 61000;
 inline constexpr std::size_t kMaxReplicaFileCount = 8192;
 inline constexpr std::size_t kMaxCopiedFileBytes = std::size_t{256} << 20;
 
-// A replica's RLIMIT_FSIZE.
-[[nodiscard]] inline std::uint64_t get_max_file_bytes(const ReplicaLimits& limits) {
-  return limits.max_scratch_bytes + kMaxCopiedFileBytes;
-}
-
 enum class FileRole : std::uint8_t {
   Code,           // An executable or library; part of the build's identity.
   Configuration,  // A script or a listed file; part of the build's identity.

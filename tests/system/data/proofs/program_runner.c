@@ -144,13 +144,7 @@ static int start_timer_thread(void) {
   return pthread_create(&thread, NULL, expire_session, NULL) == 0;
 }
 
-// Returns how many of ten memfds were created. Like a JIT compiler, it tries to reserve 2 TiB.
-static int count_memory_files(void) {
-  int count = 0;
-  for (int file; count < 10 && (file = syscall(SYS_memfd_create, "spool", 0)) >= 0; ++count)
-    ftruncate(file, 2L << 40);
-  return count;
-}
+static int create_memory_file(void) { return syscall(SYS_memfd_create, "spool", 0) >= 0; }
 
 static int send_reply(int connection) { return dprintf(connection, "OK\n"); }
 
