@@ -23,16 +23,12 @@ constexpr std::size_t kMaxRecentExecCount = 16;
 constexpr Duration kMaxRecentExecAge = std::chrono::seconds(10);
 constexpr std::size_t kMaxUnexplainedCrashCount = 16;
 
-// Increment it in a release that refutes alerts which the previous one proved, or names their bugs
-// differently. Versions 0.3.0 and 0.4.0 had none.
-constexpr int kProofRulesVersion = 1;
-
-// The proof rules and the policy decide what is a violation, so a filter or a refutation holds
-// under one version of both only.
+// The policy decides what is a violation, so a filter or a refutation holds under one policy only.
 BuildId compute_policy_build_id(const BuildId& build_id, const CallPolicySettings& policy) {
   const std::set<std::string> programs(policy.allowed_programs.begin(),
                                        policy.allowed_programs.end());
-  Bytes input = fmt::format("proof rules {}\n{}", kProofRulesVersion, build_id.as_bytes());
+  if (programs.empty()) return build_id;
+  Bytes input(build_id.as_bytes());
   for (const std::string& program : programs) input += program + '\0';
   return {compute_sha256(input).bytes};
 }
