@@ -142,7 +142,8 @@ def test_saved_witnesses_do_not_open_a_host_that_starts_alone_with_a_larger_rost
     pilot.wait_until_serving()
 
 
-def test_previous_witnesses_do_not_reopen_a_host_after_its_pause(create_cluster):
+@pytest.mark.parametrize("has_had_quorum", [False, True])
+def test_previous_witnesses_do_not_reopen_a_host_after_its_pause(create_cluster, has_had_quorum):
     pilot, *others = cluster = create_cluster(5)
     for host in cluster:
         host.add_toy(FREIGHT)
@@ -150,11 +151,17 @@ def test_previous_witnesses_do_not_reopen_a_host_after_its_pause(create_cluster)
     roster_path = cluster.directory / "roster.signed"
     os.replace(sign_roster(cluster, rows[:1], options=["--allow-removals", 4]), roster_path)
     cluster.start([pilot])
+    (path,) = wait_until(lambda: list(pilot.directory.rglob("witnesses")))
     os.replace(sign_roster(cluster, rows), roster_path)
     pilot.run("config", "reload")
+    if has_had_quorum:
+        previous_size = path.stat().st_size
+        cluster.start(others)
+        wait_until(lambda: path.stat().st_size > previous_size)
     pilot.send_signal(signal.SIGSTOP)
     resume_time = time.monotonic() + 4  # The pause must outlast the lease.
-    cluster.start(others)
+    if not has_had_quorum:
+        cluster.start(others)
     freight.send_trigger(others[0])
     for host in others:
         host.wait_for_filter_count()

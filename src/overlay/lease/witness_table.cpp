@@ -128,7 +128,7 @@ bool WitnessTable::advance_handover() {
 }
 
 void WitnessTable::handle_pause() {
-  if (!has_had_quorum_ && committees_.size() > 1) committees_.back().needs_serving_witness = true;
+  if (committees_.size() > 1) committees_.back().needs_serving_witness = true;
 }
 
 bool WitnessTable::is_handover_overdue() const {
