@@ -119,13 +119,16 @@ static DWORD WINAPI serve_datagrams(void* parameter) {
   return 0;
 }
 
-static struct Channel* open_port(int type, int port) {
+static struct Channel* open_address(int type, const char* host, int port) {
   const SOCKET server = socket(AF_INET, type, 0);
-  const struct sockaddr_in address = {.sin_family = AF_INET, .sin_port = htons(port)};
+  const struct sockaddr_in address = {
+      .sin_family = AF_INET, .sin_port = htons(port), .sin_addr.s_addr = inet_addr(host)};
   if (bind(server, (const struct sockaddr*)&address, sizeof address) != 0) exit(1);
   if (type == SOCK_STREAM) listen(server, SOMAXCONN);
   return create_channel(server, port);
 }
+
+static struct Channel* open_port(int type, int port) { return open_address(type, "0.0.0.0", port); }
 
 // OpenSSL takes paths in UTF-8. The result is valid until the next call.
 static const char* get_utf8_argument(int index) {
@@ -156,5 +159,9 @@ int main(int argument_count, char** arguments) {
   struct Channel* server = open_port(SOCK_STREAM, atoi(arguments[1]));
   if (is_mode("tcp")) start_thread(accept_clients, open_port(SOCK_STREAM, second_port));
   if (is_mode("udp")) start_thread(serve_datagrams, open_port(SOCK_DGRAM, second_port));
+  if (is_mode("two-addresses")) {
+    start_thread(accept_clients, open_address(SOCK_STREAM, "127.0.0.1", second_port));
+    start_thread(accept_clients, open_address(SOCK_STREAM, "192.0.2.1", second_port));
+  }
   return (int)accept_clients(server);
 }

@@ -136,11 +136,12 @@ def test_overflow_that_only_a_stub_accepts_gives_no_alert(cluster, back_end_port
     assert not host.read_events("alert_raised")
 
 
-@pytest.mark.parametrize("protocol", ["tcp", "udp"])
-def test_overflow_behind_a_second_port_is_proved(cluster, protocol):
+@pytest.mark.parametrize("mode", ["tcp", "udp", "two-addresses"])
+def test_overflow_behind_a_second_port_is_proved(cluster, mode):
+    protocol = "udp" if mode == "udp" else "tcp"
     host, unused_host, linux_host = cluster.hosts
     second = SimpleNamespace(port=unused_host.port)
-    add_service(host, protocol, second.port)
+    add_service(host, mode, second.port)
     host.append_config(
         f'[[service.listener]]\nlisten = "127.0.0.1:{second.port}"\nprotocol = "{protocol}"\n'
         f"service_port = {second.port}\nbackend_port = {linux_host.port}\n"

@@ -132,16 +132,15 @@ std::vector<BackendRoute> ServiceHooks::list_routes() const {
 asio::ip::address ServiceHooks::assign_address(const asio::ip::address& requested_address,
                                                const PortMapping& mapping) {
   if (requested_address.is_v6()) return asio::ip::address_v6::loopback();
-  const asio::ip::address address =
+  asio::ip::address address =
       requested_address.is_loopback() ? requested_address : asio::ip::address_v4::loopback();
-  if (mapping != ports_.listeners.front()) {
+  if (mapping != ports_.listeners.front() && requested_address.is_unspecified()) {
     const auto first = to_socket_address(get_endpoint().value_or(Endpoint()));
-    return first && first->address().is_v4() && requested_address.is_unspecified()
-               ? first->address()
-               : address;
+    if (first && first->address().is_v4()) address = first->address();
   }
-  const auto index = static_cast<std::uint16_t>(assigned_addresses_.size());
-  const auto [entry, is_new] = assigned_addresses_.try_emplace(requested_address, address);
+  auto& addresses = assigned_addresses_[mapping.private_port];
+  const auto index = static_cast<std::uint16_t>(addresses.size());
+  const auto [entry, is_new] = addresses.try_emplace(requested_address, address);
   if (is_new && index > 0 && !open_listener(mapping.protocol, {address, mapping.private_port}))
     entry->second = asio::ip::address_v4(0x7f010000U | index);
   return entry->second;

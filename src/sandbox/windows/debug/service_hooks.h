@@ -55,7 +55,8 @@ class ServiceHooks {
   Breakpoints& breakpoints_;
   PortPlan ports_;
   ExecHandler on_exec_;
-  std::map<asio::ip::address, asio::ip::address> assigned_addresses_;
+  // By private port and requested address.
+  std::map<std::uint16_t, std::map<asio::ip::address, asio::ip::address>> assigned_addresses_;
   std::map<std::uint64_t, BoundSocket> bound_sockets_;  // Until they listen.
   std::vector<BackendRoute> routes_;
   std::vector<std::optional<Endpoint>> endpoints_;  // By listener_index.
