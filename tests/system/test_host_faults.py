@@ -206,3 +206,12 @@ def test_reloaded_filter_is_unsaved_until_a_sync_succeeds(create_cluster, tmp_pa
     assert (status["filter_count"], status["unsaved_filter_count"]) == (0, 1)
     flag_path.unlink()
     host.wait_for_filter_count(1)
+
+
+def test_idle_agent_holds_no_process_ids_for_its_writers(create_cluster):
+    cluster = create_cluster(2, FREIGHT)
+    freight.protect_cluster(cluster)
+    for host in cluster:
+        wait_until(lambda: len(os.listdir(f"/proc/{host.process.pid}/task")) == 2)
+        host.run("filter", "disable", host.read_events("filter_saved")[0]["filter_id"])
+        wait_until(lambda: host.read_events("filter_disabled"))

@@ -1,6 +1,5 @@
 """From one caught exploit to a filter on every host, and the inputs that must cause none."""
 
-import os
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -8,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from tests.system import alerts, freight
-from harness.cluster import TOY_DIRECTORY, wait_until
+from harness.cluster import TOY_DIRECTORY
 from tests.system.freight import FREIGHT, MANIFEST, TRIGGER, TRIGGER_LOCATION, VALID_ALERT
 from toys import client
 from toys.freight.traffic import CRASH_REQUEST
@@ -106,12 +105,3 @@ def test_patched_host_refutes_a_real_alert(create_cluster):
     patched.wait_for_status(lambda status: status["services"][0]["refuted_check_count"])
     assert patched.query("filter", "list") == []
     assert patched.get_status()["overlay"]["penalty_count"] == 0
-
-
-def test_idle_agent_holds_no_process_ids_for_its_writers(create_cluster):
-    cluster = create_cluster(2, FREIGHT)
-    freight.protect_cluster(cluster)
-    for host in cluster:
-        wait_until(lambda: len(os.listdir(f"/proc/{host.process.pid}/task")) == 2)
-        host.run("filter", "disable", host.read_events("filter_saved")[0]["filter_id"])
-        wait_until(lambda: host.read_events("filter_disabled"))
