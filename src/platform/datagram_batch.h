@@ -17,6 +17,8 @@ struct DatagramAddresses {
   // The address to which the peer sent, and from which replies come. Unspecified if the socket is
   // bound to one address, or after an IPv6 multicast. IPv4 addresses are not mapped on Linux.
   asio::ip::address local;
+  // The destination of a broadcast or multicast, and otherwise unspecified. Only Linux sets it.
+  asio::ip::address group{};
 
   bool operator==(const DatagramAddresses&) const = default;
 };

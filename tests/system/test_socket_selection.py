@@ -54,6 +54,16 @@ for kind in (socket.SOCK_STREAM, socket.SOCK_DGRAM):
     except OSError:
         pass
 """
+BROADCAST_CLIENT_SOURCE = """
+import socket, sys
+client = socket.socket(type=socket.SOCK_DGRAM)
+client.setsockopt(socket.SOL_SOCKET, socket.SO_BROADCAST, 1)
+client.settimeout(float(sys.argv[1]))
+client.bind(("192.0.2.2", 0))
+for address in sys.argv[2:]:
+    client.sendto(b"?", (address, 7000))
+    print(client.recv(64).decode())
+"""
 ADOPTION_OPTIONS = {"transparent": [], "plain": ["--allow", "0.0.0.0/0", "--allow", "::/0"]}
 
 
@@ -133,3 +143,18 @@ def test_ipv4_socket_stands_for_its_ipv6_equivalent_behind_a_plain_guard(host, m
     for names, address in [(["127.0.0.1", "::1"], "::1"), (["0.0.0.0", "::"], "2001:db8::1")]:
         restart_server(host, names)
         assert_sockets(host, {address: names[0] if mode == "plain" else names[1]})
+
+
+def test_ipv6_loopback_client_of_a_plain_guard_gets_a_later_ipv4_socket(host, mode):
+    restart_server(host, [SERVER_ADDRESS, "127.0.0.1", "::1"])
+    assert_sockets(host, {"::1": "127.0.0.1" if mode == "plain" else "::1"})
+
+
+def test_broadcast_reaches_the_socket_of_its_destination(host):
+    host.write_file("/opt/broadcast.py", BROADCAST_CLIENT_SOURCE)
+    destinations = ["192.0.2.255", SERVER_ADDRESS, "255.255.255.255"]
+    command = f"{ON_CLIENT} python3 /opt/broadcast.py {TIMEOUT_SECONDS} "
+    for names in (destinations[:1], destinations):
+        restart_server(host, ["127.0.0.1", *names])
+        replies = host.run_shell(command + " ".join(names)).stdout.splitlines()
+        assert replies == [f"{name} 7000" for name in names]

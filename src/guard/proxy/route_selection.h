@@ -17,6 +17,9 @@ struct ServiceRoute {
   bool is_connected = false;
 };
 
+[[nodiscard]] bool has_exact_route(std::span<const ServiceRoute> routes,
+                                   const asio::ip::address& address);
+
 // Returns the back end of the socket that the kernel would select for a client of `destination`.
 // Without one, the next choices are a loopback socket for a loopback destination, a wildcard of the
 // other family, and default_backend. Returns nothing instead of default_backend if the socket of

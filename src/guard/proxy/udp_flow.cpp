@@ -133,7 +133,10 @@ void UdpFlow::update_wait() {
 Result<> UdpFlow::open_backend() {
   if (service_.backend && (!backend_.is_open() || route_generation_ != service_.route_generation)) {
     route_generation_ = service_.route_generation;
-    backend_address_ = select_backend_address(unmap_address(addresses_.local));
+    const bool has_group_socket =
+        !addresses_.group.is_unspecified() && has_exact_route(get_routes(), addresses_.group);
+    backend_address_ = select_backend_address(has_group_socket ? addresses_.group
+                                                               : unmap_address(addresses_.local));
   }
   if (backend_.is_open()) return {};
   default_address_ = get_backend_address();

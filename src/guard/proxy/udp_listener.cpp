@@ -1,5 +1,7 @@
+#include <algorithm>
 #include <cstring>
 #include <map>
+#include <tuple>
 
 #include "guard/proxy/listener.h"
 #include "guard/proxy/udp_flow.h"
@@ -11,7 +13,8 @@ namespace {
 struct AddressOrder {
   bool operator()(const DatagramAddresses& left, const DatagramAddresses& right) const {
     const int order = std::memcmp(left.peer.data(), right.peer.data(), left.peer.size());
-    return order != 0 ? order < 0 : left.local < right.local;
+    return order != 0 ? order < 0
+                      : std::tie(left.local, left.group) < std::tie(right.local, right.group);
   }
 };
 
@@ -72,7 +75,16 @@ class UdpListener final : public Listener {
     service_.counters.dropped_datagram_count += dropped_count;
   }
 
-  UdpFlow& find_or_create_flow(const DatagramAddresses& addresses) {
+  [[nodiscard]] bool may_have_socket(const asio::ip::address& address) const {
+    return !service_.backend || std::ranges::any_of(service_.routes, [&](const auto& entry) {
+      return has_exact_route(entry.second, address);
+    });
+  }
+
+  UdpFlow& find_or_create_flow(DatagramAddresses addresses) {
+    // A socket that gets both a client's broadcasts and its unicasts must see one source port.
+    if (!addresses.group.is_unspecified() && !may_have_socket(addresses.group))
+      addresses.group = asio::ip::address();
     if (const auto entry = flows_.find(addresses); entry != flows_.end()) return entry->second;
     service_.capacity.make_room_for_flow();
     return flows_.try_emplace(addresses, service_, listener_index_, group_, addresses)

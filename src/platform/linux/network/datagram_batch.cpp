@@ -32,19 +32,24 @@ struct MessageBatch {
 
 // A reply cannot come from a broadcast or multicast address. For IPv4 the kernel names another one,
 // also on a dual-stack socket. For IPv6 it chooses one when the reply has no source.
-asio::ip::address decode_packet_information(msghdr& message) {
+void decode_packet_information(msghdr& message, DatagramAddresses& addresses) {
+  addresses.local = addresses.group = asio::ip::address();
   asio::ip::address_v6::bytes_type bytes{};
   for (cmsghdr* control = CMSG_FIRSTHDR(&message); control != nullptr;
        control = CMSG_NXTHDR(&message, control)) {
     if (control->cmsg_level == IPPROTO_IP) {
       in_pktinfo information{};
       std::memcpy(&information, CMSG_DATA(control), sizeof(information));
-      return asio::ip::address_v4(ntohl(information.ipi_spec_dst.s_addr));
+      addresses.local = asio::ip::address_v4(ntohl(information.ipi_spec_dst.s_addr));
+      if (information.ipi_addr.s_addr != information.ipi_spec_dst.s_addr)
+        addresses.group = asio::ip::address_v4(ntohl(information.ipi_addr.s_addr));
+      return;
     }
     std::memcpy(bytes.data(), CMSG_DATA(control) + offsetof(in6_pktinfo, ipi6_addr), bytes.size());
   }
   const asio::ip::address_v6 address(bytes);
-  return address.is_multicast() || address.is_unspecified() ? asio::ip::address() : address;
+  if (!address.is_unspecified())
+    (address.is_multicast() ? addresses.group : addresses.local) = address;
 }
 
 template <typename Information>
@@ -81,7 +86,7 @@ std::span<const Datagram> DatagramReceiver::receive_datagrams(int listener) {
   for (std::size_t index = 0; index < datagram_count; ++index) {
     mmsghdr& message = batch.messages[index];
     datagrams_[index].data = {&buffers_[index * kReceiveBufferBytes], message.msg_len};
-    datagrams_[index].addresses.local = decode_packet_information(message.msg_hdr);
+    decode_packet_information(message.msg_hdr, datagrams_[index].addresses);
   }
   return std::span(datagrams_).first(datagram_count);
 }
