@@ -76,7 +76,16 @@ void SessionInspector::end_input() {
   flush_partial_frame();
 }
 
+void SessionInspector::exempt_stop_command(TimePoint current_time) {
+  is_stop_command_ = true;
+  deferral_.reset();
+  // This cancels the screening, whose verdict never comes while the agent is absent.
+  if (state_ == State::AwaitsVerdict) restart_history(current_time);
+  state_ = State::Idle;
+}
+
 Admission SessionInspector::get_admission(TimePoint current_time) const {
+  if (is_stop_command_) return Admission::Serve;
   return context_.gate.admit_client(context_.settings, session_->client.address(), current_time);
 }
 
@@ -212,6 +221,7 @@ void SessionInspector::append_to_log(ByteView bytes, FrameKind kind) {
 
 FilterVerdict SessionInspector::classify_last_frame(Admission admission) const {
   const FilterVerdict verdict = context_.filters.classify_last_frame(session_->record.get_view());
+  if (is_stop_command_ && verdict.action == FilterAction::Screen) return {FilterAction::Pass};
   // An input filter describes input for a listening port.
   const bool must_screen =
       (verdict.action == FilterAction::Pass && admission == Admission::Screen) ||
@@ -220,7 +230,7 @@ FilterVerdict SessionInspector::classify_last_frame(Admission admission) const {
 }
 
 bool SessionInspector::is_screening_enforced(TimePoint current_time) const {
-  return context_.settings.mode == GuardMode::Enforce &&
+  return context_.settings.mode == GuardMode::Enforce && !is_stop_command_ &&
          (!context_.filters.empty() || get_admission(current_time) == Admission::Screen);
 }
 

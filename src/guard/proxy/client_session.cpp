@@ -54,7 +54,7 @@ void ClientSession::set_wait_reason(WaitReason reason) {
   }
   if (std::exchange(wait_reason_, reason) == reason) return;
 
-  if (reason == WaitReason::None) hold_timer_.cancel();
+  reason == WaitReason::None ? hold_timer_.cancel() : handle_wait_start();
   if (reason == WaitReason::Gate) ++service_.counters.held_count;
   if (reason == WaitReason::Gate || reason == WaitReason::Backend) {
     service_.waiting_sessions.emplace(wait_order_, &resume_timer_);

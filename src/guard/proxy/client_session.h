@@ -29,11 +29,13 @@ class ClientSession : private SessionInspector::Delegate {
   virtual void send_to_backend(ByteView input) = 0;
   // At hold_timeout. Returns the time until the next input expires, or nothing to end the session.
   virtual std::optional<Duration> drop_expired_input() { return std::nullopt; }
+  virtual void handle_wait_start() {}
 
   // Registers for the wake-up that `reason` needs. A wait without progress ends at hold_timeout.
   void set_wait_reason(WaitReason reason);
   // The next set_wait_reason starts a new hold_timeout.
   void record_progress() { hold_timer_.cancel(); }
+  [[nodiscard]] bool has_wait_reason() const { return wait_reason_ != WaitReason::None; }
   [[nodiscard]] WaitReason get_inspector_wait_reason() const;
   [[nodiscard]] ListenerSettings get_listener() const {
     return service_.settings.get_listener(inspector_.get_session().listener_index);

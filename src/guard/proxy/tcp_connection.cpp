@@ -279,7 +279,7 @@ bool TcpConnection::update_backend_address() {
 TcpConnection::WaitReason TcpConnection::establish_backend() {
   if (!backend_.is_open()) {
     const bool is_gate_closed = inspector_.is_gate_closed(get_current_time());
-    if (is_gate_closed || !service_.has_backend()) {
+    if (is_gate_closed || !service_.has_backend() || is_expired_stop_command()) {
       connect_entry_.leave_queue();
       return is_gate_closed ? WaitReason::Gate : WaitReason::Backend;
     }

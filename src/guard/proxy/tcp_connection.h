@@ -79,7 +79,12 @@ class TcpConnection final : public ClientSession {
   void resume_transfer() override;
   void abort_session() override;
   void send_to_backend(ByteView input) override;
+  void handle_wait_start() override;
 
+  // May destroy this object.
+  void poll_stop_command();
+  // A stop command's request must not reach the service of a later supervisor.
+  [[nodiscard]] bool is_expired_stop_command() const;
   [[nodiscard]] Result<> read_proxy_header();
   // `input` followed the PROXY header.
   void start_client_stream(ByteView input);
@@ -134,6 +139,7 @@ class TcpConnection final : public ClientSession {
   StreamSocket client_;
   StreamSocket backend_;
   EventLoop::Timer idle_timer_;  // Restarts whenever data moves. Also limits a handshake.
+  EventLoop::Timer stop_command_timer_{service_.resources.loop, [this] { poll_stop_command(); }};
   std::function<void()> on_finish_;
   Bytes proxy_header_;
   SocketAddress backend_address_;
@@ -146,6 +152,7 @@ class TcpConnection final : public ClientSession {
   std::optional<TimePoint> restart_deadline_;
   std::size_t unacknowledged_bytes_ = 0;  // At the previous call of forward_reset.
   std::uint64_t input_offset_ = 0;  // Of the client's first byte, in the TCP stream to the service.
+  std::optional<std::uint32_t> client_inode_;  // 0 for a remote client. Absent until it is queried.
   std::uint32_t read_poll_count_ = 0;
   Phase phase_;
   std::uint8_t resend_count_ = 0;

@@ -94,6 +94,7 @@ class ServiceRun {
   [[nodiscard]] const ServiceProcesses& get_processes() const { return processes_; }
   [[nodiscard]] ServiceProcesses& get_processes() { return processes_; }
   [[nodiscard]] const BuildRecorder& get_recorder() const { return recorder_; }
+  [[nodiscard]] const std::set<int>& get_task_ids() const { return task_ids_; }
 
  private:
   void handle_event(const TaskEvent& event);

@@ -36,6 +36,11 @@ bool is_own_invocation_variable(const std::string& entry) {
   return invocation_id != nullptr && entry == fmt::format("INVOCATION_ID={}", invocation_id);
 }
 
+bool is_stop_environment(const std::vector<std::string>& environment) {
+  return std::ranges::any_of(environment, is_stop_variable) &&
+         std::ranges::any_of(environment, is_own_invocation_variable);
+}
+
 }  // namespace
 
 StopCommandState read_stop_command_state() {
@@ -44,13 +49,30 @@ StopCommandState read_stop_command_state() {
     if (getsid(process_id) != process_id || process_id == getsid(0) || is_unreaped_task(process_id))
       continue;
     const std::vector<std::string> environment = read_task_strings(process_id, "environ");
-    if (std::ranges::any_of(environment, is_stop_variable) &&
-        std::ranges::any_of(environment, is_own_invocation_variable)) {
-      return StopCommandState::Running;
-    }
+    if (is_stop_environment(environment)) return StopCommandState::Running;
     if (environment.empty()) state = StopCommandState::Possible;
   }
   return state;
+}
+
+std::vector<std::uint32_t> list_stop_command_sockets(const std::set<int>& traced_ids) {
+  constexpr std::string_view kSocketPrefix = "socket:[";
+  std::vector<std::uint32_t> inodes;
+  for (const int process_id : list_unit_processes()) {
+    if (traced_ids.contains(process_id)) continue;
+    const int leader_id = getsid(process_id);
+    // traced_ids lacks a process whose creation has not been reported yet.
+    if (leader_id <= 0 || leader_id == getsid(0) || !is_untraced_process(leader_id) ||
+        !is_stop_environment(read_task_strings(leader_id, "environ")))
+      continue;
+    for (const int descriptor : list_task_descriptors(process_id)) {
+      const std::string target = read_task_link(process_id, fmt::format("fd/{}", descriptor));
+      if (target.starts_with(kSocketPrefix))
+        inodes.push_back(
+            static_cast<std::uint32_t>(std::strtoul(&target[kSocketPrefix.size()], nullptr, 10)));
+    }
+  }
+  return inodes;
 }
 
 }  // namespace tocsin

@@ -28,6 +28,7 @@ constexpr Duration kMaxRelaunchDuration = 90s;  // The default of TimeoutStartSe
 // Longer than the gap between two commands of ExecStop=.
 constexpr Duration kStopCommandGap = 500ms;
 constexpr Duration kStopCommandPollInterval = 20ms;
+constexpr Duration kStopSocketScanInterval = 250ms;
 // For processes that ignore SIGTERM, before a KillMode= that is unknown here applies to them.
 constexpr Duration kDrainTimeout = 3s;
 // See SuccessExitStatus= in systemd.service(5).
@@ -74,7 +75,7 @@ class Supervisor {
       }
       poll_descriptors(entries, std::min({link_.get_poll_timeout(), get_service_timeout(),
                                           orphans_.get_poll_timeout(), signals_.get_poll_timeout(),
-                                          notification_timeout}));
+                                          notification_timeout, publish_stop_command_sockets()}));
       orphans_.close_expired_connections();
       if (entries[3].revents != 0) proxy_.receive_messages();
       if (entries[1].revents != 0 || proxy_.has_signal()) signals_.receive_signals();
@@ -129,6 +130,19 @@ class Supervisor {
         get_current_time() < relaunch_deadline_ && !(processes && processes->has_listened());
     return kill_time_ || is_ending || is_relaunching ? notifications_.reset_watchdog()
                                                      : Duration::max();
+  }
+
+  // No event announces ExecStop=, and the agent may be absent. Returns the time until the next
+  // call.
+  [[nodiscard]] Duration publish_stop_command_sockets() {
+    if (!run_ || is_spawned()) return Duration::max();
+    const TimePoint time = get_current_time();
+    if (time >= stop_socket_scan_time_) {
+      if (!has_service_manager()) return Duration::max();
+      stop_socket_scan_time_ = time + kStopSocketScanInterval;
+      build_flag_.set_stop_command_sockets(list_stop_command_sockets(run_->get_task_ids()));
+    }
+    return stop_socket_scan_time_ - time;
   }
 
   [[nodiscard]] Duration get_service_timeout() const {
@@ -528,6 +542,7 @@ class Supervisor {
   std::optional<TimePoint> broadcast_stop_time_;
   std::optional<TimePoint> main_end_time_;
   std::optional<TimePoint> stop_command_deadline_;
+  TimePoint stop_socket_scan_time_;
   TimePoint stop_command_time_;  // When ExecStop= may last have been running.
   TimePoint relaunch_deadline_;  // Until then the next run's start is exempt from the watchdog.
   std::optional<ServiceEnd> crash_end_;  // Of the previous run, if that crashed.

@@ -136,6 +136,15 @@ bool is_tcp_handshake_pending(int diagnostics_socket, const sockaddr* local,
   return summary->idiag_state == kTcpSynSentState || summary->idiag_state == kTcpSynReceivedState;
 }
 
+std::uint32_t query_tcp_socket_inode(int diagnostics_socket, const sockaddr* local,
+                                     const sockaddr* remote) {
+  DiagnosticsBuffer reply{};
+  if (!request_diagnostics(diagnostics_socket, Protocol::Tcp, local, remote, reply)) return 0;
+  const auto* summary = static_cast<const inet_diag_msg*>(NLMSG_DATA(reply.data()));
+  // The lookup falls back to a listener, whose port a remote client can choose as its own.
+  return summary->id.idiag_dport == 0 ? 0 : summary->idiag_inode;
+}
+
 std::size_t count_unread_tcp_bytes(int diagnostics_socket, const sockaddr* server,
                                    const sockaddr* client) {
   DiagnosticsBuffer reply{};

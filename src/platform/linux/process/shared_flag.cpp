@@ -11,7 +11,6 @@
 namespace tocsin {
 namespace {
 
-constexpr std::size_t kFlagBytes = sizeof(std::uint32_t);
 // F_SEAL_FUTURE_WRITE leaves the creator's mapping writable.
 constexpr int kSeals = F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_FUTURE_WRITE | F_SEAL_SEAL;
 
@@ -50,7 +49,7 @@ Result<std::shared_ptr<SharedFlag>> SharedFlag::map_file(FileDescriptor descript
 Result<std::shared_ptr<SharedFlag>> SharedFlag::create() {
   FileDescriptor file(memfd_create("tocsin-flag", MFD_CLOEXEC | MFD_ALLOW_SEALING));
   if (!file.is_valid()) return make_system_error("cannot create a shared flag");
-  TOCSIN_RETURN_IF_ERROR(write_all(file.get(), ByteView("\1\0\0\0", kFlagBytes)));
+  TOCSIN_RETURN_IF_ERROR(write_all(file.get(), '\1' + Bytes(kFlagBytes - 1, '\0')));
   TOCSIN_ASSIGN_OR_RETURN(flag, map_file(std::move(file), PROT_READ | PROT_WRITE));
   if (fcntl(flag->descriptor_->get(), F_ADD_SEALS, kSeals) != 0)
     return make_system_error("cannot seal a shared flag");

@@ -31,6 +31,11 @@ bool is_tcp_handshake_pending(int /*diagnostics_socket*/, const sockaddr* /*loca
   return false;
 }
 
+std::uint32_t query_tcp_socket_inode(int /*diagnostics_socket*/, const sockaddr* /*local*/,
+                                     const sockaddr* /*remote*/) {
+  return 0;
+}
+
 std::size_t count_unread_tcp_bytes(int /*diagnostics_socket*/, const sockaddr* /*server*/,
                                    const sockaddr* /*client*/) {
   return 0;
