@@ -11,3 +11,4 @@
 - **Limit.** At a supervisor's first start, a client still reaches the first socket if `listen` names its address, or if the service has only
   loopback sockets so far. Until the next `bind`, that is the state of a service whose one socket the operator means to publish.
 - **Test.** `test_held_client_waits_for_the_socket_of_its_address`.
+- **Expected failures.** `test_client_waits_for_a_late_socket_at_the_first_start`.

@@ -13,3 +13,5 @@
   Without `transparent`, a first socket at 0.0.0.0 or 127.0.0.1 still gets the clients of `::` or `::1`. Routing them to the IPv6
   socket was tried: it sees the peer `::ffff:127.0.0.1`, which the protected mode of Redis refuses.
 - **Test.** `test_each_address_reaches_its_own_socket`, `test_each_address_of_both_families_reaches_its_own_socket`.
+- **Expected failures.** `test_replay_reaches_the_socket_of_its_session`, `test_ipv6_backend_selects_the_socket_of_the_destination`,
+  `test_plain_guard_selects_the_ipv6_wildcard_beside_a_first_ipv4_one`, and on Windows `test_datagram_reaches_the_second_socket_of_a_port`.

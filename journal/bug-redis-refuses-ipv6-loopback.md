@@ -2,6 +2,7 @@
 
 - **Found by** a model tester at 8197bc7. A regression of 8c2459f.
 - **Symptom.** With `bind 10.9.0.1 127.0.0.1 ::1`, protected mode answered `-DENIED`.
-- **Cause.** The IPv6 socket saw the peer `::ffff:127.0.0.1`. The socket at 127.0.0.1 replaced it only if that was bound first.
-- **Fix.** For the destination `::1`, the order no longer matters (`prefer_ipv4_route`).
-- **Test.** `test_ipv6_loopback_client_of_a_plain_guard_gets_a_later_ipv4_socket`.
+- **Cause.** The socket for `::1` had a private IPv4 address, so it saw the peer `::ffff:127.0.0.1`.
+- **Fix.** A TCP socket at `::1` that is not the first keeps that address, and a plain guard connects to it over IPv6.
+- **Open.** A socket at `::` still sees the mapped peer. It also serves remote clients, which rules for 127.0.0.1 would no longer admit as `::1`.
+- **Test.** `test_later_ipv6_socket_sees_an_ipv6_peer`, which is an expected failure for `::`.

@@ -6,3 +6,4 @@
 - **Fix.** The guard withholds its Finished message until the client's handshake is complete. At the timeout the service sees a failed handshake.
 - **Limit.** If the service ignores the reduced offer of HTTP/1.1, that connection is still completed and its greeting discarded.
 - **Test.** `test_stalled_handshake_discards_no_greeting`.
+- **Expected failure.** `test_service_that_ignores_http1_loses_no_greeting`.

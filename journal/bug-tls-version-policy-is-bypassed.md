@@ -7,3 +7,4 @@
 - **Cost.** Such a client causes a full handshake with the service, since only TLS 1.3 sessions resume.
 - **Limit.** The cipher suites of the two connections are still independent.
 - **Test.** `test_service_that_requires_tls13_serves_no_earlier_version`.
+- **Expected failures.** `test_service_serves_no_client_of_a_cipher_that_it_refuses`.

@@ -71,20 +71,26 @@ for listener in addresses:
     listener.close()
 time.sleep(2)
 """
+# Like THREADED_SOURCE for both families. The reply also has the peer's address.
+PEER_SOURCE = THREADED_SOURCE.replace(
+    "backlog=5", 'family=socket.AF_INET6 if ":" in name else socket.AF_INET'
+).replace("address.encode()", 'f"{address} {client.getpeername()[0]}".encode()')
+KNOWN_ISSUE = pytest.mark.xfail(raises=AssertionError, reason="see Known issues in README.md")
 
 
 @pytest.fixture
 def start_service(create_cluster, tmp_path):
-    def start_host(source, *arguments, protocol="tcp"):
+    def start_host(source, *arguments, protocol="tcp", address="0.0.0.0", **settings):
         (host,) = cluster = create_cluster(1)
         (tmp_path / "service.py").write_text(source)
         host.add_service(
             name="sites",
-            listen=f"0.0.0.0:{host.port}",
+            listen=f"{address}:{host.port}",
             protocol=protocol,
             service_port=8000,
-            allow=["127.0.0.0/8"],
+            allow=["127.0.0.0/8", "::1/128"],
             command=[sys.executable, tmp_path / "service.py", *arguments],
+            **settings,
         )
         cluster.start()
         return host
@@ -177,3 +183,63 @@ def test_udp_client_keeps_a_socket_that_has_connected_to_it(start_service):
             client.send(b"request")
             assert client.recv(100) == b"127.0.0.1"
             wait_until(lambda: len(host.read_events("service_started")) > report_count)
+
+
+@pytest.mark.parametrize("family", ["AF_INET", "AF_INET6"])
+def test_closed_bind_probe_leaves_the_endpoint_to_the_listener(start_service, family):
+    probe = f'import socket\nwith socket.socket(socket.{family}) as probe: probe.bind(("", 8000))'
+    host = start_service(probe + THREADED_SOURCE, "127.0.0.1")
+    assert fetch_reply(host) == "127.0.0.1"
+    host.run("service", "test", "sites", "--recent")
+
+
+def test_socket_keeps_its_address_between_bind_and_listen(start_service):
+    source = THREADED_SOURCE.replace(
+        "listeners = {", 'first = socket.socket()\nfirst.bind(("127.0.0.3", 8000))\nlisteners = {'
+    )
+    host = start_service(source + 'first.listen()\nserve_clients(first, "127.0.0.3")', "127.0.0.1")
+    for address in ("127.0.0.1", "127.0.0.3"):
+        assert fetch_reply(host, address=address) == address
+
+
+def fetch_ipv6_reply(host):
+    with socket.create_connection(("::1", host.port), TIMEOUT_SECONDS) as client:
+        client.sendall(b"request")
+        return client.recv(100).decode()
+
+
+@pytest.mark.parametrize("address", ["::1", pytest.param("::", marks=KNOWN_ISSUE)])
+def test_later_ipv6_socket_sees_an_ipv6_peer(start_service, address):
+    host = start_service(PEER_SOURCE, "127.0.0.3", address, address="[::]")
+    assert fetch_ipv6_reply(host) == f"{address} ::1"
+    assert fetch_reply(host, address="127.0.0.3") == "127.0.0.3 127.0.0.1"
+
+
+@KNOWN_ISSUE
+def test_plain_guard_selects_the_ipv6_wildcard_beside_a_first_ipv4_one(start_service):
+    host = start_service(PEER_SOURCE, "0.0.0.0", "::", address="[::]")
+    assert fetch_ipv6_reply(host).split()[0] == "::"
+
+
+@KNOWN_ISSUE
+def test_ipv6_backend_selects_the_socket_of_the_destination(start_service):
+    with socket.create_server(("::1", 0), family=socket.AF_INET6) as reservation:
+        backend = f"[::1]:{reservation.getsockname()[1]}"
+    host = start_service(PEER_SOURCE, "::1", "127.0.0.3", backend=backend)
+    assert fetch_reply(host, address="127.0.0.3").split()[0] == "127.0.0.3"
+
+
+@KNOWN_ISSUE
+def test_client_waits_for_a_late_socket_at_the_first_start(start_service):
+    host = start_service(REBINDING_SOURCE, "tcp", "lazy", "127.0.0.1", "127.0.0.3")
+    assert fetch_reply(host, address="127.0.0.3", timeout_seconds=1) is None
+
+
+@KNOWN_ISSUE
+def test_replay_reaches_the_socket_of_its_session(start_service):
+    source = THREADED_SOURCE.replace(
+        "client.recv(100)", 'if client.recv(100) and address == "127.0.0.1": continue'
+    )
+    host = start_service(source, "127.0.0.1", "127.0.0.3")
+    wait_until(lambda: fetch_reply(host, address="127.0.0.3"))
+    assert host.run("service", "test", "sites", "--recent", check=False).returncode == 0

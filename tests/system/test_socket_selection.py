@@ -145,11 +145,6 @@ def test_ipv4_socket_stands_for_its_ipv6_equivalent_behind_a_plain_guard(host, m
         assert_sockets(host, {address: names[0] if mode == "plain" else names[1]})
 
 
-def test_ipv6_loopback_client_of_a_plain_guard_gets_a_later_ipv4_socket(host, mode):
-    restart_server(host, [SERVER_ADDRESS, "127.0.0.1", "::1"])
-    assert_sockets(host, {"::1": "127.0.0.1" if mode == "plain" else "::1"})
-
-
 def test_broadcast_reaches_the_socket_of_its_destination(host):
     host.write_file("/opt/broadcast.py", BROADCAST_CLIENT_SOURCE)
     destinations = ["192.0.2.255", SERVER_ADDRESS, "255.255.255.255"]

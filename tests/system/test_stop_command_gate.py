@@ -11,7 +11,7 @@ pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="the units run as seve
 
 # It saves its records only at "shutdown". At SIGUSR1 it starts an imitation of a stop command.
 SERVER_SOURCE = """
-import os, signal, socket, subprocess
+import os, select, signal, socket, subprocess
 def start_imitation(*_):
     environment = os.environ | {"SERVICE_RESULT": "success"}
     command = ["/usr/bin/python3", "/opt/client.py", "imitation"]
@@ -19,9 +19,13 @@ def start_imitation(*_):
 signal.signal(signal.SIGUSR1, start_imitation)
 listener = socket.create_server(("127.0.0.1", 7000))
 with open("/var/lib/store/records", "ab") as file:
-    request = b""
+    request, sockets = b"", [listener]
     while request != b"shutdown":
-        with listener.accept()[0] as client:
+        if (client := select.select(sockets, [], [])[0][0]) is listener:
+            sockets.append(listener.accept()[0])
+            continue
+        sockets.remove(client)
+        with client:
             if (request := client.recv(64)) == b"shutdown":
                 file.flush()
             elif request != b"ping":

@@ -103,6 +103,30 @@ def test_service_that_requires_tls13_serves_no_earlier_version(create_cluster, p
         assert send_command(host, b"request", protocols=protocols).startswith(b"depot.test")
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="see Known issues in README.md")
+def test_service_serves_no_client_of_a_cipher_that_it_refuses(create_cluster):
+    (host,) = cluster = create_cluster(1)
+    paths = add_tls_service(host, "one_cipher")
+    cluster.start()
+    context = ssl.create_default_context(cafile=paths["certificate"])
+    context.maximum_version = ssl.TLSVersion.TLSv1_2
+    context.set_ciphers("ECDHE-RSA-AES128-GCM-SHA256")
+    with (
+        socket.create_connection(("127.0.0.1", host.port), 30) as plain_connection,
+        contextlib.suppress(ssl.SSLError, ConnectionError),
+        context.wrap_socket(plain_connection, server_hostname="depot.test") as connection,
+    ):
+        assert connection.recv(64) == b""
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="see Known issues in README.md")
+def test_service_that_ignores_http1_loses_no_greeting(create_cluster):
+    (host,) = cluster = create_cluster(1)
+    add_tls_service(host, "h2", "numbered")
+    cluster.start()
+    send_command(host, b"request", protocols=["h2", "http/1.1"], greeting=b"1 hello\n")
+
+
 def test_service_that_ignores_http1_is_offered_the_other_protocols(create_cluster):
     (host,) = cluster = create_cluster(1)
     add_tls_service(host, "h2")

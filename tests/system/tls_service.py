@@ -2,7 +2,7 @@
 
 proxy expects a PROXY header, h2 supports only that protocol, and late accepts only after SIGUSR1.
 sigpipe serves one client at a time, and ends when it writes to a connection that was reset.
-tls13 refuses earlier versions. numbered counts the greetings.
+tls13 refuses earlier versions, and one_cipher most of TLS 1.2. numbered counts the greetings.
 """
 
 import contextlib
@@ -23,6 +23,8 @@ context.options &= ~ssl.OP_IGNORE_UNEXPECTED_EOF
 context.sni_callback = lambda connection, name, _: setattr(connection, "requested_name", name)
 if "tls13" in options:
     context.minimum_version = ssl.TLSVersion.TLSv1_3
+if "one_cipher" in options:
+    context.set_ciphers("ECDHE-RSA-AES256-GCM-SHA384")
 endings = []
 greeting_numbers = itertools.count(1)
 

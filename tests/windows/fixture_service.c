@@ -114,7 +114,7 @@ int main(int argument_count, char** arguments) {
   const struct sockaddr_in address = {.sin_family = AF_INET, .sin_port = htons(atoi(arguments[1]))};
   // With this variable it first opens a socket of that address, on which it answers nobody.
   if (getenv("FIRST_ADDRESS")) {
-    const SOCKET first = socket(AF_INET, SOCK_STREAM, 0);
+    const SOCKET first = socket(AF_INET, is_tcp ? SOCK_STREAM : SOCK_DGRAM, 0);
     struct sockaddr_in first_address = address;
     first_address.sin_addr.s_addr = inet_addr(getenv("FIRST_ADDRESS"));
     if (bind(first, (const struct sockaddr*)&first_address, sizeof address) != 0) return 1;

@@ -2,6 +2,8 @@
 
 import socket
 
+import pytest
+
 from harness.cluster import TIMEOUT_SECONDS, wait_until
 from tests.windows.test_main_job import SERVICE
 from tests.windows.wine import exchange
@@ -34,3 +36,17 @@ def test_client_reaches_the_second_socket_of_a_port(cluster):
     with socket.create_connection(("127.0.0.3", host.port), TIMEOUT_SECONDS) as connection:
         connection.sendall(b"P\n")
         assert connection.recv(64) == b"0\n"
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="see Known issues in README.md")
+def test_datagram_reaches_the_second_socket_of_a_port(cluster):
+    host = cluster.hosts[0]
+    host.add_service(
+        name="fixture",
+        listen=host.listen,
+        protocol="udp",
+        command=[SERVICE, "{port}", "udp"],
+        environment=["FIRST_ADDRESS=127.0.0.3"],
+    )
+    cluster.start()
+    assert exchange(host, b"P\n", "udp", timeout=5) == b"0\n"

@@ -103,7 +103,8 @@ std::optional<SocketAddress> ClientSession::select_backend_address(
       unmap_address(to_socket_address(get_listener().listen).value_or(SocketAddress()).address());
   const bool is_wildcard = listen_address.is_unspecified();
   return select_route(routes, get_backend_address(), is_wildcard ? destination : listen_address,
-                      is_wildcard);
+                      is_wildcard,
+                      service_.settings.client_address == ClientAddressMode::Transparent);
 }
 
 Result<FileDescriptor> ClientSession::connect_to_backend(

@@ -26,23 +26,16 @@ RouteMatch match_route(const ServiceRoute& route, const asio::ip::address& desti
 }
 
 // Without `transparent`, an IPv6 socket sees the peer ::ffff:127.0.0.1, which a service's rules for
-// 127.0.0.1 may not match. So a socket at 0.0.0.0 or 127.0.0.1 stands for "::" or ::1, if it is the
-// first socket or `destination` is ::1.
-const ServiceRoute& prefer_ipv4_route(std::span<const ServiceRoute> routes,
-                                      const SocketAddress& default_backend,
-                                      const asio::ip::address& destination,
-                                      const ServiceRoute& selected) {
-  const asio::ip::address& address = selected.public_address;
-  if (address.is_v4() || selected.backend.address().is_v6() ||
-      !(address.is_unspecified() || address.is_loopback()))
-    return selected;
+// 127.0.0.1 may not match. So a first socket at 0.0.0.0 or 127.0.0.1 stands for "::" or ::1.
+bool has_ipv4_default(std::span<const ServiceRoute> routes, const SocketAddress& default_backend,
+                      const asio::ip::address& address) {
+  if (address.is_v4() || !(address.is_unspecified() || address.is_loopback())) return false;
   const asio::ip::address equivalent =
       address.is_loopback() ? asio::ip::address_v4::loopback() : asio::ip::address_v4::any();
-  const auto ipv4_route = std::ranges::find_if(routes, [&](const ServiceRoute& route) {
-    return route.public_address == equivalent && !route.is_closed &&
-           (route.backend == default_backend || (destination.is_v6() && destination.is_loopback()));
+  return std::ranges::any_of(routes, [&](const ServiceRoute& route) {
+    return route.backend == default_backend && route.public_address == equivalent &&
+           !route.is_closed;
   });
-  return ipv4_route != routes.end() ? *ipv4_route : selected;
 }
 
 }  // namespace
@@ -53,8 +46,8 @@ bool has_exact_route(std::span<const ServiceRoute> routes, const asio::ip::addre
 
 std::optional<SocketAddress> select_route(std::span<const ServiceRoute> routes,
                                           const SocketAddress& default_backend,
-                                          asio::ip::address destination,
-                                          bool is_wildcard_listener) {
+                                          asio::ip::address destination, bool is_wildcard_listener,
+                                          bool is_transparent) {
   // Routes have no scope ID.
   if (destination.is_v6()) destination = asio::ip::address_v6(destination.to_v6().to_bytes());
   const ServiceRoute* best_route = nullptr;
@@ -70,7 +63,8 @@ std::optional<SocketAddress> select_route(std::span<const ServiceRoute> routes,
     has_open_socket |= match <= RouteMatch::DualStack;
     if (route.is_connected) match = std::max(match, RouteMatch::Connected);
     // A transparent connection has its client's family, which a trusted proxy's may differ from.
-    if (match < best_match && route.backend.protocol() == default_backend.protocol()) {
+    if (match < best_match &&
+        (!is_transparent || route.backend.protocol() == default_backend.protocol())) {
       best_match = match;
       best_route = &route;
     }
@@ -78,8 +72,10 @@ std::optional<SocketAddress> select_route(std::span<const ServiceRoute> routes,
   const bool is_unbound = best_match == RouteMatch::None && has_public_route &&
                           is_wildcard_listener && !destination.is_unspecified();
   if (!has_open_socket && (has_closed_socket || is_unbound)) return std::nullopt;
-  if (best_route == nullptr) return default_backend;
-  return prefer_ipv4_route(routes, default_backend, destination, *best_route).backend;
+  if (best_route == nullptr ||
+      has_ipv4_default(routes, default_backend, best_route->public_address))
+    return default_backend;
+  return best_route->backend;
 }
 
 }  // namespace tocsin

@@ -27,6 +27,7 @@ struct ServiceRoute {
 [[nodiscard]] std::optional<SocketAddress> select_route(std::span<const ServiceRoute> routes,
                                                         const SocketAddress& default_backend,
                                                         asio::ip::address destination,
-                                                        bool is_wildcard_listener);
+                                                        bool is_wildcard_listener,
+                                                        bool is_transparent);
 
 }  // namespace tocsin

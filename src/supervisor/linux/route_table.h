@@ -4,8 +4,8 @@
 
 #include "common/endpoint.h"
 #include "common/time.h"
+#include "platform/linux/network/listener_watch.h"
 #include "sandbox/linux/spec/private_port.h"
-#include "supervisor/linux/listener_watch.h"
 
 namespace tocsin {
 

@@ -4,8 +4,8 @@
 #include <set>
 #include <string>
 
+#include "platform/linux/network/listener_watch.h"
 #include "sandbox/linux/spec/private_port.h"
-#include "supervisor/linux/listener_watch.h"
 #include "supervisor/linux/signal_relay.h"
 #include "supervisor/linux/stall_detector.h"
 

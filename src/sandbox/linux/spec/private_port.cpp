@@ -121,7 +121,8 @@ std::vector<PrivatePort::SocketRoute> PrivatePort::find_routes(int socket) const
     const auto make_route = [&](const Endpoint& backend) {
       return SocketRoute{
           {*requested, backend, listener.protocol, port, is_dual_stack, is_public},
-          !lacks_family && (backend == listener.endpoint || backend == Endpoint{"::1", port})};
+          !lacks_family && (backend == listener.endpoint ||
+                            (accepts_ipv6_clients_ && backend == Endpoint{"::1", port}))};
     };
     if (bound->address != "::") return {make_route(*bound)};
     const auto ipv4_entry = listener.assigned_addresses.find("::");
@@ -143,8 +144,8 @@ Endpoint PrivatePort::choose_endpoint(Listener& listener, const std::string& req
   const bool is_ipv6_only = requested_address == "::"
                                 ? is_ipv6_only_socket(socket)
                                 : requested_address.find(':') != std::string::npos;
-  if (reservations_ != nullptr && is_ipv6_only && !listener.ipv6_address.empty() &&
-      requested_address != listener.ipv6_address) {
+  if (reservations_ != nullptr && accepts_ipv6_clients_ && is_ipv6_only &&
+      !listener.ipv6_address.empty() && requested_address != listener.ipv6_address) {
     auto& ports = listener.ipv6_ports;
     if (requested_address == "::") listener.is_wildcard_dual_stack = false;
     if (!ports.contains(requested_address) && ports.size() < kMaxBackendRouteCount) {
@@ -168,6 +169,13 @@ std::string PrivatePort::choose_address(Listener& listener, const std::string& r
                                         int socket) const {
   if (accepts_ipv6_clients_ && listener.ipv6_address.empty() &&
       requested_address.find(':') != std::string::npos) {
+    listener.ipv6_address = requested_address;
+  }
+  // At an IPv4 address it would see the peer ::ffff:127.0.0.1, which its rules may not match.
+  if (reservations_ != nullptr && listener.protocol == Protocol::Tcp &&
+      requested_address == "::1" && listener.ipv6_address.empty() &&
+      listener.is_endpoint_assigned && listener.endpoint.address != "::1" &&
+      !listener.assigned_addresses.contains(requested_address)) {
     listener.ipv6_address = requested_address;
   }
   if (requested_address == "::") listener.is_wildcard_dual_stack = !is_ipv6_only_socket(socket);
@@ -194,10 +202,14 @@ void PrivatePort::release_closed_addresses(Listener& listener) const {
                           [&](const auto& entry) { return is_open(entry.second); })) {
     return;
   }
-  listener.assigned_addresses.clear();
-  listener.ipv6_address.clear();
-  listener.ipv6_ports.clear();
-  listener.is_endpoint_assigned = false;
+  listener.release_addresses();
+}
+
+void PrivatePort::Listener::release_addresses() {
+  assigned_addresses.clear();
+  ipv6_address.clear();
+  ipv6_ports.clear();
+  is_endpoint_assigned = false;
 }
 
 bool PrivatePort::has_only_ipv4_sockets() const {
@@ -254,6 +266,7 @@ bool PrivatePort::handle_syscall(int task_id, int process_id, const Registers& r
   if (!is_bind) {
     const std::vector<SocketRoute> routes = find_routes(socket.get());
     Listener* const listener = find_bound_listener(socket.get());
+    if (listener != nullptr) listener->bound_sockets.reset();
     if (listener != nullptr &&
         (routes.empty() || std::ranges::any_of(routes, &SocketRoute::is_default)))
       listener->is_listening = true;
@@ -271,6 +284,13 @@ bool PrivatePort::handle_syscall(int task_id, int process_id, const Registers& r
   if (listener == listeners_.end()) return false;
   const bool is_live_udp = listener->protocol == Protocol::Udp && reservations_ != nullptr;
   if (is_live_udp) release_closed_addresses(*listener);
+  // Sockets that were closed before any listen have only tested the port.
+  if (listener->bound_sockets && !listener->bound_sockets->has_open_socket())
+    listener->release_addresses();
+  if (listener->protocol == Protocol::Tcp && listener->assigned_addresses.empty() &&
+      listener->ipv6_address.empty())
+    listener->bound_sockets = std::make_shared<ListenerWatch>();
+  if (listener->bound_sockets) listener->bound_sockets->add_socket(socket.get());
   const Endpoint assigned = choose_endpoint(*listener, requested->address, socket.get());
   const int error_number =
       reservations_ != nullptr

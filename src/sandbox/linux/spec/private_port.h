@@ -1,11 +1,13 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 
 #include "common/endpoint.h"
 #include "common/session.h"
+#include "platform/linux/network/listener_watch.h"
 #include "platform/linux/network/port_reservations.h"
 #include "platform/linux/process/ptrace.h"
 #include "sandbox/replica_settings.h"
@@ -80,7 +82,9 @@ class PrivatePort {
     bool has_unobservable_socket = false;  // PortReservations::has_listener has missed a UDP one.
     std::string ipv6_address;              // The requested address at ::1 and endpoint.port.
     std::map<std::string, std::uint16_t> ipv6_ports;  // At ::1, by further requested address.
+    std::shared_ptr<ListenerWatch> bound_sockets;  // TCP, from the first bind to the first listen.
 
+    void release_addresses();
     [[nodiscard]] const std::string& assign_address(const std::string& requested_address,
                                                     bool is_ipv6_socket);
     [[nodiscard]] std::optional<std::string> find_requested_address(const Endpoint& bound) const;

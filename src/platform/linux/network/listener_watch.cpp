@@ -1,4 +1,4 @@
-#include "supervisor/linux/listener_watch.h"
+#include "platform/linux/network/listener_watch.h"
 
 #include <sys/epoll.h>
 
@@ -18,11 +18,17 @@ void ListenerWatch::add_socket(int socket) {
     has_failed_ = true;
 }
 
-bool ListenerWatch::is_listening() const {
+std::optional<std::size_t> ListenerWatch::count_open_sockets() const {
   const Result<Bytes> description = read_file(fmt::format("/proc/self/fdinfo/{}", epoll_.get()));
-  if (has_failed_ || !description) return true;
+  if (has_failed_ || !description) return std::nullopt;
   const auto is_entry = [](const std::string& line) { return line.starts_with("tfd:"); };
-  std::vector<epoll_event> events(std::ranges::count_if(split_words(*description, "\n"), is_entry));
+  return std::ranges::count_if(split_words(*description, "\n"), is_entry);
+}
+
+bool ListenerWatch::is_listening() const {
+  const std::optional<std::size_t> socket_count = count_open_sockets();
+  if (!socket_count) return true;
+  std::vector<epoll_event> events(*socket_count);
   if (events.empty()) return false;
   // A TCP socket that is open but does not listen, as after shutdown, reports EPOLLHUP.
   epoll_wait(epoll_.get(), events.data(), static_cast<int>(events.size()), 0);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "platform/file_descriptor.h"
 
 namespace tocsin {
@@ -14,8 +16,12 @@ class ListenerWatch {
   void add_socket(int socket);
   // Also true if that cannot be determined.
   [[nodiscard]] bool is_listening() const;
+  // Also counts sockets that do not listen. True if that cannot be determined.
+  [[nodiscard]] bool has_open_socket() const { return count_open_sockets() != 0U; }
 
  private:
+  [[nodiscard]] std::optional<std::size_t> count_open_sockets() const;
+
   FileDescriptor epoll_;
   bool has_failed_ = false;
 };
