@@ -89,6 +89,12 @@ def test_stop_command_passes_a_closed_gate(host, gate_policy):
     assert read_records(host) == "record,next"
 
 
+def test_stop_command_passes_from_a_session_of_its_own(host):
+    write_record_and_close_gate(host, f"/bin/sh -c 'env -i setsid --wait {STOP_COMMAND}; true'")
+    host.run_shell("systemctl stop store")
+    assert read_records(host) == "record"
+
+
 def test_other_processes_of_the_unit_stay_behind_the_gate(host):
     # Held connections have two seconds in which they could pass while the stop command runs.
     write_record_and_close_gate(host, f"/bin/sh -c 'sleep 2; {STOP_COMMAND}; true'")

@@ -41,6 +41,20 @@ bool is_stop_environment(const std::vector<std::string>& environment) {
          std::ranges::any_of(environment, is_own_invocation_variable);
 }
 
+// `su --login` starts another session with another environment, so the ancestors' sessions count.
+bool is_stop_command_process(int process_id, const std::vector<int>& unit_process_ids) {
+  constexpr int kMaxSessionDepth = 4;
+  for (int depth = 0; depth < kMaxSessionDepth && process_id > 0; ++depth) {
+    const int leader_id = getsid(process_id);
+    if (leader_id == getsid(0) || std::ranges::count(unit_process_ids, leader_id) == 0 ||
+        !is_untraced_process(leader_id))
+      return false;
+    if (is_stop_environment(read_task_strings(leader_id, "environ"))) return true;
+    process_id = read_status_number(leader_id, "PPid");
+  }
+  return false;
+}
+
 }  // namespace
 
 StopCommandState read_stop_command_state() {
@@ -58,12 +72,9 @@ StopCommandState read_stop_command_state() {
 std::vector<std::uint32_t> list_stop_command_sockets(const std::set<int>& traced_ids) {
   constexpr std::string_view kSocketPrefix = "socket:[";
   std::vector<std::uint32_t> inodes;
-  for (const int process_id : list_unit_processes()) {
-    if (traced_ids.contains(process_id)) continue;
-    const int leader_id = getsid(process_id);
-    // traced_ids lacks a process whose creation has not been reported yet.
-    if (leader_id <= 0 || leader_id == getsid(0) || !is_untraced_process(leader_id) ||
-        !is_stop_environment(read_task_strings(leader_id, "environ")))
+  const std::vector<int> process_ids = list_unit_processes();
+  for (const int process_id : process_ids) {
+    if (traced_ids.contains(process_id) || !is_stop_command_process(process_id, process_ids))
       continue;
     for (const int descriptor : list_task_descriptors(process_id)) {
       const std::string target = read_task_link(process_id, fmt::format("fd/{}", descriptor));

@@ -17,7 +17,7 @@ enum class StopCommandState : std::uint8_t {
 
 [[nodiscard]] StopCommandState read_stop_command_state();
 
-// The inode numbers of the sockets that a running stop command's session has open. A service can
+// The inode numbers of the sockets that a running stop command's processes have open. A service can
 // imitate the command's environment, so none of its tasks, which are traced_ids, counts.
 [[nodiscard]] std::vector<std::uint32_t> list_stop_command_sockets(const std::set<int>& traced_ids);
 
