@@ -455,6 +455,19 @@ def test_public_word_in_the_environment_stays_in_the_alert(start_toy):
     wait_for_coverage(receiver)
 
 
+@pytest.mark.parametrize("password", [b"23456789", b"0123456789"], ids=["substring", "word"])
+def test_weak_password_in_the_environment_is_redacted(start_toy, password):
+    environment = [f"ADMIN_PIN={password.decode()}"]
+    origin, receiver = start_toy("pin_lock.c", host_count=2, environment=environment)
+    assert run_session(origin.port, b"LOGIN " + password) == [b"OK"]
+    run_session(origin.port, b"A" * 120)
+    wait_for_coverage(receiver)
+    (entry,) = receiver.query("filter", "list")
+    alert_path = receiver.directory / "exported.alert"
+    receiver.run("alert", "export", entry["alert_id"], "-o", alert_path)
+    assert b"LOGIN " in alert_path.read_bytes() and password not in alert_path.read_bytes()
+
+
 def test_hijack_alert_proves_the_heap_overflow_of_another_build(start_hosts, tmp_path):
     commands = []
     for name_bytes in (8, 32):

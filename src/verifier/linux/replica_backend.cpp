@@ -170,9 +170,18 @@ bool ReplicaBackend::is_public_word(ByteView word) const {
   };
   const auto is_in_public_file = [&](const auto& entry) {
     const ReplicaFile& file = entry.second;
-    return !file.is_private &&
-           has_word(file.descriptor ? read_open_file(file.descriptor->get()).value_or("")
-                                    : file.content);
+    // A library or a system file is not the service's vocabulary, and holds tables of characters.
+    if (file.is_private || file.role == FileRole::Support || has_library_name(entry.first))
+      return false;
+    const Bytes text =
+        file.descriptor ? read_open_file(file.descriptor->get()).value_or("") : file.content;
+    const auto is_boundary = [&](std::size_t index) {
+      return index >= text.size() || std::isalnum(static_cast<unsigned char>(text[index])) == 0;
+    };
+    for (std::size_t offset = 0; (offset = text.find(word, offset)) != Bytes::npos; ++offset) {
+      if (is_boundary(offset - 1) && is_boundary(offset + word.size())) return true;
+    }
+    return false;
   };
   return std::ranges::none_of(spec.arguments, has_word) &&
          std::ranges::none_of(spec.environment, may_be_credential) &&
