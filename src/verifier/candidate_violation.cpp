@@ -127,6 +127,15 @@ bool has_confining_suffix(const std::string& name, ClientRange range) {
          find_parent_reference(name, range.begin) == std::string::npos;
 }
 
+// Whether the service supplies the start of the name. "/" confines nothing if the client adds a
+// directory.
+bool has_confining_prefix(const TracedBytes& flat_call, const SourceText& name, ClientRange range) {
+  std::size_t prefix_bytes = 0;
+  while (!flat_call[name.offsets[prefix_bytes]].expression) ++prefix_bytes;
+  return prefix_bytes > 0 && (name.text.find_first_not_of('/') < prefix_bytes ||
+                              name.text.find('/', prefix_bytes) >= range.end);
+}
+
 CandidateViolation make_exec_candidate(const ObservedExec& call, TracedBytes flat_call,
                                        const std::vector<SourceText>& names, const SourceText& name,
                                        ClientRange range, const Bytes& input,
@@ -262,8 +271,8 @@ std::optional<CandidateViolation> find_chosen_program(const Trace& trace, const 
     while (!flat_call[name.offsets[range.end - 1]].expression) --range.end;
     CandidateViolation candidate =
         make_exec_candidate(observed, flat_call, names, name, range, input, policy);
-    const bool has_service_prefix = !flat_call[name.offsets.front()].expression;
-    if (has_service_prefix && !candidate.is_injected && has_confining_suffix(name.text, range))
+    if (has_confining_prefix(flat_call, name, range) && !candidate.is_injected &&
+        has_confining_suffix(name.text, range))
       continue;
     candidate.condition_count = call.condition_count;
     return candidate;

@@ -114,6 +114,56 @@ def test_helper_that_fails_only_in_replicas_refutes_nothing(start_helper_user, d
     assert "verified" in submit_alert(host, TRIGGERS["copy_label"], BUFFER_OVERFLOW)
 
 
+@pytest.mark.parametrize(
+    "script",
+    [
+        "mkdir installed",
+        "mkdir -p spool && mkdir installed 2>/dev/null",
+        'test -n "$(mkdir -pv installed)"',
+        "dd if=/dev/null of=state conv=excl status=none",
+        '! grep -q " /sys " /proc/mounts',
+    ],
+)
+def test_helper_that_succeeds_only_in_replicas_proves_nothing(start_helper_user, data_path, script):
+    data_path.with_name("installed").mkdir()
+    (host,) = start_helper_user("start_report", script, working_directory=str(data_path.parent))
+    assert run_session(host.port, PROGRAM) == [b"REFUSED"]
+    assert "refuted" in submit_alert(host, PROGRAM)
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        'grep -q " /sys " /proc/mounts',
+        "sed -n 1q /proc/filesystems",
+        "test -d /usr/lib/x86_64-linux-gnu/perl-base",
+        "test -d /usr/local/bin/",
+        'test "$(ulimit -f)" = unlimited',
+        "test -L /usr/bin/sh",
+        "test /usr/bin/sh -ef /bin/sh",
+        "test $(stat -c %a /usr/bin/grep) = 755",
+    ],
+)
+def test_helper_that_inspects_the_host_refutes_nothing(start_helper_user, script):
+    (host,) = start_helper_user("copy_label", script, 'run_script("")')
+    assert run_session(host.port, b"crate") == [b"RESULT 0"]
+    assert "verified" in submit_alert(host, TRIGGERS["copy_label"], BUFFER_OVERFLOW)
+
+
+@pytest.mark.parametrize(
+    "script", ["touch /tmp/stamp", "echo a | sed s/a/b/ | tr b c", "SHELL=sh bash -c uname"]
+)
+def test_startup_of_a_helper_leaves_its_result_known(start_helper_user, script):
+    (host,) = start_helper_user("start_report", script)
+    assert "verified" in submit_alert(host, PROGRAM)
+
+
+@pytest.mark.parametrize("name_format", ["/%s.sh", "/%s/run"])
+def test_path_between_the_root_and_a_fixed_suffix_is_proved(start_helper_user, name_format):
+    (host,) = start_helper_user("start_report", "", "1", name_format)
+    assert "verified" in submit_alert(host, b"tmp/inertmarker")
+
+
 @pytest.mark.parametrize("name_format", ["./report-%s", "report-%s"])
 def test_long_name_of_an_absent_program_is_no_overflow(start_helper_user, name_format):
     name = b"QuarterlyInventoryOfAllNorthernDepotsByCustomerAndDay"

@@ -35,7 +35,8 @@ std::map<std::string, Path> resolve_system_directories() {
   return canonical_paths;
 }
 
-// A package's directory among the libraries can hold a service's data.
+// A package's directory among the libraries can hold a service's data. An unreadable file covers
+// it, because after a whiteout the host would seem to lack it.
 Result<> mount_without_subdirectories(const Path& source, const Path& target) {
   const Path layer = target.native() + ".whiteouts";
   std::error_code error;
@@ -43,7 +44,7 @@ Result<> mount_without_subdirectories(const Path& source, const Path& target) {
   for (filesystem::directory_iterator entry(source, error), end; !error && entry != end;
        entry.increment(error)) {
     if (!entry->is_symlink(error) && !entry->is_regular_file(error))
-      TOCSIN_RETURN_IF_ERROR(create_whiteout(layer / entry->path().filename()));
+      TOCSIN_RETURN_IF_ERROR(write_file(layer / entry->path().filename(), "", 0));
   }
   if (error) return make_error("cannot read directory={}: {}", source.string(), error.message());
   return mount_overlay({layer, source}, target);
@@ -51,7 +52,8 @@ Result<> mount_without_subdirectories(const Path& source, const Path& target) {
 
 }  // namespace
 
-SystemFiles::SystemFiles(const ReplicaSpec& spec, bool will_be_confined) {
+SystemFiles::SystemFiles(const ReplicaSpec& spec, bool will_be_confined)
+    : has_selinux_(read_file_metadata("/sys/fs/selinux/enforce").mode != 0) {
   const Path root = will_be_confined ? Path("/") / kMountDirectory : "/";
   for (const auto& [directory, canonical_path] : resolve_system_directories())
     mount_points_by_directory_[directory] = root / canonical_path.relative_path();
@@ -61,7 +63,7 @@ SystemFiles::SystemFiles(const ReplicaSpec& spec, bool will_be_confined) {
   }
   for (const std::string& directory : split_words(search_path, ":")) {
     if (!directory.starts_with('/') || mount_points_by_directory_.contains(directory)) continue;
-    std::set<std::string> names;
+    std::set<std::string> names = {"", ".", ".."};
     std::error_code error;
     for (filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
          entry.increment(error)) {

@@ -24,6 +24,7 @@ class SystemFiles {
   [[nodiscard]] Result<FileDescriptor> open_file(const Path& path) const;
   // True if the host is known to lack `path`, in a system directory or one of the service's PATH.
   [[nodiscard]] bool is_absent(const Path& path) const;
+  [[nodiscard]] bool has_selinux() const { return has_selinux_; }
 
  private:
   // Returns the path under which the caller sees an entry of a system directory.
@@ -31,6 +32,7 @@ class SystemFiles {
 
   std::map<std::string, Path> mount_points_by_directory_;
   std::map<std::string, std::set<std::string>> names_by_search_directory_;
+  bool has_selinux_ = false;
 };
 
 }  // namespace tocsin
