@@ -15,6 +15,23 @@ socket.create_server(("127.0.0.1", int(sys.argv[3]))).close()
 time.sleep(float(sys.argv[1]))
 os.execv(sys.argv[2], sys.argv[2:])
 """
+PAUSED_SERVER = """import socket, subprocess, sys
+listener = socket.create_server(("127.0.0.1", int(sys.argv[1])))
+listener.shutdown(socket.SHUT_RD)
+sender, receiver = socket.socketpair()
+socket.send_fds(sender, [b"listener"], [listener.fileno()])
+listener.close()  # In flight, it cannot be taken for a client's connection.
+subprocess.run(["/bin/true"])
+listener = socket.socket(fileno=socket.recv_fds(receiver, 64, 1)[1][0])
+channel = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
+channel.connect(chr(0) + sys.argv[2])
+socket.send_fds(channel, [b"listener"], [listener.fileno()])
+while not listener.getsockopt(socket.SOL_SOCKET, socket.SO_ACCEPTCONN):
+    pass
+while True:
+    with listener.accept()[0] as client:
+        client.sendall(b"hello")
+"""
 SERIAL_SERVER = """import socket, subprocess, sys
 address = ("127.0.0.1", int(sys.argv[1]))
 listener = socket.create_server(address)
@@ -66,3 +83,21 @@ def test_server_that_runs_a_helper_without_its_listener_is_no_port_probe(create_
             assert connection.recv(64) == b"done\n"
             connection.shutdown(socket.SHUT_WR)
             assert connection.recv(64) == b""
+
+
+def test_execve_of_another_process_during_listen_does_not_close_the_service(create_cluster):
+    """After its shutdown, the socket is as at the entry of listen. The test completes that call."""
+    (host,) = create_cluster(1)
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as channel:
+        channel.bind("")
+        channel.settimeout(30)
+        name = channel.getsockname()[1:].decode()
+        command = ["/usr/bin/python3", "-c", PAUSED_SERVER, "{port}", name]
+        host.add_service(name="greeter", listen=host.listen, command=command)
+        host.start()
+        (descriptor,) = socket.recv_fds(channel, 64, 1)[1]
+    with socket.socket(fileno=descriptor) as listener:
+        listener.listen()
+    wait_until(lambda: host.get_status().get("serving"))
+    with socket.create_connection(("127.0.0.1", host.port), 20) as connection:
+        assert connection.recv(64) == b"hello"

@@ -116,7 +116,8 @@ bool ServiceProcesses::discard_port_probe() {
     return is_process(task_id) && inspect_sockets(task_id).has_connection;
   };
   if (server_id_ == 0 || is_terminating_ || passed_check_count_ >= kMinServerCheckCount ||
-      has_listener() || std::ranges::any_of(task_ids_, has_client))
+      watch_.has_open_socket() || has_other_listener() ||
+      std::ranges::any_of(task_ids_, has_client))
     return false;
   server_id_ = 0;
   server_executable_.clear();
