@@ -28,7 +28,7 @@ def host(package_path, tmp_path):
 
 
 @pytest.mark.parametrize("unit", REQUESTS_BY_UNIT)
-def test_unit_is_shown_adopted_and_restored(request, host, unit):
+def test_unit_is_shown_adopted_and_restored(host, unit):
     command, expected_text = REQUESTS_BY_UNIT[unit]
     host.start_unit(unit)
     wait_until(lambda: expected_text in host.run_shell(command, check=False).stdout)
@@ -45,17 +45,14 @@ def test_unit_is_shown_adopted_and_restored(request, host, unit):
         assert "/var/www/html" in host.run("service", "test", unit, check=False).stderr
         host.run_shell("""sed -i 's|^files = .|&"/var/www/html",|' /etc/tocsin/tocsin.toml""")
         host.run("config", "reload")
-    first_result = host.run("service", "test", unit, check=False)
-    if unit == "smbd":
-        wait_until(lambda: host.run("service", "test", unit, check=False).returncode == 0)
+    host.run("service", "test", unit)
+    if unit == "smbd":  # Its helpers exceed the default limits only under load.
+        assert 'replay_cpu_limit = "5s"\nreplay_timeout = "15s"' in host.config_path.read_text()
 
     host.run("service", "adopt", unit, "--undo")
     wait_until(lambda: expected_text in host.run_shell(command, check=False).stdout)
     assert host.config_path.read_text() == original_config
     assert "tocsin" not in host.run_shell(f"systemctl cat {unit}").stdout
-    if unit == "smbd":  # The marker covers only the last assertion.
-        request.applymarker(pytest.mark.xfail(reason="see Known issues in README.md"))
-    assert first_result.returncode == 0, first_result.stderr
 
 
 def test_adoption_is_undone_if_the_service_does_not_start(host):

@@ -156,15 +156,21 @@ std::string format_replica_table(const RunningUnit& unit, const std::string& ser
   // Sessions use these, and the start does not.
   files.insert({"/etc/group", "/etc/hosts", "/etc/passwd"});
   if (unit.uses_pam) files.insert({"/etc/pam.d", "/usr/lib/x86_64-linux-gnu/security"});
+  bool has_helpers = false;
   for (const Path executable : unit.executables) {
     // A package's private directory holds further helpers, which run only on demand.
     const bool is_private_helper = executable.native().starts_with("/usr/lib");
-    if (executable != server && is_private_helper) files.insert(executable.parent_path());
+    if (executable == server || !is_private_helper) continue;
+    files.insert(executable.parent_path());
+    has_helpers = true;
   }
+  // The live service starts its helpers once, and a replica in each replay.
+  const char* const limits =
+      has_helpers ? "replay_cpu_limit = \"5s\"\nreplay_timeout = \"15s\"\n" : "";
   std::error_code error;
-  return fmt::format("\n[service.replica]\nskip_wrappers = {}\nfiles = {}\n",
-                     !std::filesystem::equivalent(program, server, error),
-                     format_toml_value(files));
+  return fmt::format("\n[service.replica]\nskip_wrappers = {}\nfiles = {}\n{}",
+                     !std::filesystem::equivalent(program, server, error), format_toml_value(files),
+                     limits);
 }
 
 // Parses a time span of `systemctl show`, such as "1min 30s", to whole seconds of at most one day.
