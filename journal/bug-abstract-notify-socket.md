@@ -1,8 +1,12 @@
-# Open: a service that takes NOTIFY_SOCKET for a path does not start
+# A service that takes NOTIFY_SOCKET for a path does not start (partly open)
 
 - **Found by** a model tester at b78bf57a. A regression against 0.4.0.
 - **Symptom.** A hand-written sender without the `@` case of sd_notify(3) fails under `tocsin exec`.
 - **Cause.** `NotificationRelay` has an abstract address, and systemd's is a path.
-- **Fix.** None was built. A path in `/tmp` or the runtime directory was considered: an AppArmor profile that permits only
-  systemd's own path would probably deny it, and that was not tested.
-- **Expected failure.** The scenario `abstract_notify_socket_fails_start` in `tests/known_bugs`.
+- **Fix.** The supervisor directs a `connect` or `sendto` with the untranslated address to the relay. Cost: a service with
+  `NOTIFY_SOCKET` stops at these calls if their address has 33, 34 or 110 bytes, as that of another Unix socket may.
+- **Test.** `test_service_may_take_the_notification_address_for_a_path`.
+- **Open.** A sender that passes the address to `sendmsg`, or requires a leading `/`. A seccomp filter cannot see the address
+  length of `sendmsg`. A path of the relay's own was rejected without a trial: it would be missing in a chroot that
+  contains only systemd's socket, and an AppArmor profile that permits only that one would probably deny it.
+- **Expected failure.** The scenario `abstract_notify_socket_fails_sendmsg` in `tests/known_bugs`.

@@ -17,8 +17,8 @@
 #include "platform/linux/io/open_file.h"
 #include "platform/linux/process/process_control.h"
 #include "platform/linux/process/ptrace.h"
-#include "platform/random.h"
 #include "platform/socket_option.h"
+#include "supervisor/linux/notification_address.h"
 #include "supervisor/linux/service_manager.h"
 
 namespace tocsin {
@@ -93,7 +93,7 @@ NotificationRelay::NotificationRelay(bool has_service_manager, MainProcessProxy&
   manager_path_ = manager_path;
   const char* const access = std::getenv("TOCSIN_NOTIFY_ACCESS");
   accepts_only_main_ = access != nullptr && std::string_view(access) == "main";
-  const std::string path = fmt::format("@tocsin-notify-{:016x}", generate_random_uint64());
+  const std::string path = generate_notification_address();
   FileDescriptor socket = open_datagram_socket();
   if (!set_option(socket.get(), SOL_SOCKET, SO_PASSCRED) ||
       !apply_address(bind, socket.get(), path))

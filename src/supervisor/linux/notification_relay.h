@@ -39,6 +39,7 @@ class NotificationRelay {
   // True once the manager has been told STOPPING=1, after which it expects the unit to end.
   [[nodiscard]] bool has_announced_stop() const { return has_announced_stop_; }
   [[nodiscard]] int get_announced_main_id() const { return announced_main_id_; }
+  [[nodiscard]] const std::string& get_address() const { return path_; }
   [[nodiscard]] int get_descriptor() const { return socket_.get(); }
 
  private:

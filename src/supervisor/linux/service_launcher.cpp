@@ -16,6 +16,7 @@
 #include "platform/linux/confinement/namespaces.h"
 #include "platform/linux/process/ptrace.h"
 #include "platform/local_socket.h"
+#include "supervisor/linux/notification_address.h"
 #include "supervisor/linux/service_manager.h"
 #include "supervisor/linux/signal_relay.h"
 
@@ -77,11 +78,13 @@ Result<> check_descriptor_access(int process_id, int descriptor) {
 
 }  // namespace
 
-Result<SeccompProgram> compile_live_policy(bool translates_port, bool translates_packet_info) {
+Result<SeccompProgram> compile_live_policy(bool translates_port, bool translates_packet_info,
+                                           bool translates_notifications) {
   using Condition = ArgumentCondition::Kind;
   SeccompPolicy policy(kAllowSyscall);
   policy.add_rules(kTraceSyscall, {SYS_execve, SYS_execveat, SYS_bind, SYS_listen});
   if (translates_port) policy.add_rule(kTraceSyscall, SYS_getsockname);
+  if (translates_notifications) add_notification_rules(policy);
   if (translates_packet_info) {
     policy.add_rules(kTraceSyscall, {SYS_recvmsg, SYS_recvmmsg, SYS_sendmsg, SYS_sendmmsg});
     for (const auto& [level, option] : {std::pair<unsigned, unsigned>(IPPROTO_IP, IP_PKTOPTIONS),

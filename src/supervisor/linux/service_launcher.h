@@ -12,7 +12,8 @@ namespace tocsin {
 // Allows everything, stops at the few syscalls that the monitors need, and keeps every descendant
 // traced. Other syscalls take the kernel's constant-time path for always-allowed numbers.
 [[nodiscard]] Result<SeccompProgram> compile_live_policy(bool translates_port = false,
-                                                         bool translates_packet_info = false);
+                                                         bool translates_packet_info = false,
+                                                         bool translates_notifications = false);
 
 struct ServiceLaunch {
   ProgramInvocation invocation;

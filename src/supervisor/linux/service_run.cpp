@@ -13,6 +13,7 @@
 #include "platform/linux/network/service_socket.h"
 #include "sandbox/linux/replay/blocked_tasks.h"
 #include "sandbox/linux/replay/call_analysis.h"
+#include "supervisor/linux/notification_address.h"
 #include "supervisor/linux/orphaned_connections.h"
 
 namespace tocsin {
@@ -439,6 +440,8 @@ void ServiceRun::handle_seccomp_stop(int task_id, const Registers& registers) {
     if (has_changed && is_ready_) schedule_build_report();
   } else if (registers.orig_rax == SYS_setsockopt) {
     steering_programs_.defer_program(task_id, registers);
+  } else if (registers.orig_rax == SYS_connect || registers.orig_rax == SYS_sendto) {
+    translate_notification_address(task_id, registers, notification_address_);
   } else if (is_message_syscall(registers)) {
     has_peeked_ =
         has_peeked_ || (is_peek(registers) && is_input_syscall(task_id, registers, port_));

@@ -62,6 +62,7 @@ class ServiceRun {
   void set_filters(const FilterUpdate& update) { filters_.set_filters(update); }
   // For a service that was launched with translates_packet_info.
   void translate_packet_info() { packet_info_.emplace(port_); }
+  void set_notification_address(std::string address) { notification_address_ = std::move(address); }
   // For a restart: the run is not ready before it has as many sockets again, or kMaxReadyDelay
   // passes. Clients of a socket that is still missing then wait for it, up to startup_timeout.
   void expect_sockets(const SocketCounts& counts);
@@ -147,6 +148,7 @@ class ServiceRun {
   TransferKeeper transfer_keeper_;
   SteeringPrograms steering_programs_;
   std::optional<PacketInfoTranslator> packet_info_;
+  std::string notification_address_;
   LiveFilters filters_{task_ids_, report_event_};
 
   bool has_executed_ = false;  // The launcher's own syscalls come before, and are not observed.

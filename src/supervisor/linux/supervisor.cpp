@@ -485,6 +485,9 @@ class Supervisor {
                         settings.name);
     }
     launch.invocation.environment = notifications_.adapt_environment(launch.invocation.environment);
+    const bool can_notify =
+        std::ranges::count(launch.invocation.environment,
+                           "NOTIFY_SOCKET=" + notifications_.get_address()) != 0;
     if (is_isolated_) {
       launch.isolation = {settings.private_paths, settings.private_links,
                           list_agent_directories(settings.private_paths, settings.private_links,
@@ -495,18 +498,20 @@ class Supervisor {
     if (!recorder.is_complete()) build_flag_.clear();
     if (std::exchange(previous_launch_, launch) != launch || !recorder.is_complete())
       idle_init.reset();
-    TOCSIN_ASSIGN_OR_RETURN(launched, idle_init ? idle_init->relaunch_service()
-                                                : compile_live_policy(launch.translates_port,
-                                                                      launch.translates_packet_info)
-                                                      .and_then([&](const SeccompProgram& policy) {
-                                                        return launch_service(launch, policy);
-                                                      }));
+    TOCSIN_ASSIGN_OR_RETURN(
+        launched, idle_init ? idle_init->relaunch_service()
+                            : compile_live_policy(launch.translates_port,
+                                                  launch.translates_packet_info, can_notify)
+                                  .and_then([&](const SeccompProgram& policy) {
+                                    return launch_service(launch, policy);
+                                  }));
     PrivatePort port(settings.protocol, endpoint, settings.replica.extra_listeners, service_port);
     if (settings.accepts_ipv6_clients) port.accept_ipv6_clients();
     port.reserve_endpoints(port_reservations_);
     run_.emplace(std::move(launched), is_isolated_, std::move(port), std::move(recorder), hasher_,
                  build_flag_, [this](const ServiceEvent& event) { report_run_event(event); });
     if (launch.translates_packet_info) run_->translate_packet_info();
+    run_->set_notification_address(notifications_.get_address());
     if (has_service_manager()) run_->get_processes().enable_timer_waits();
     if (!is_isolated_) run_->get_processes().set_pid_file(get_unit_pid_file());
     if (has_service_manager())

@@ -1,4 +1,4 @@
-"""A Type=notify service that takes NOTIFY_SOCKET for a path cannot start under `tocsin exec`.
+"""A Type=notify service that gives NOTIFY_SOCKET to sendmsg as a path cannot start.
 
 systemd always passes a path, as version 0.4.0 did. The supervisor now passes "@tocsin-notify-...".
 
@@ -12,7 +12,7 @@ SERVER = f"""
 import os, socket
 listener = socket.create_server(("127.0.0.1", 7000))
 address = os.environ["NOTIFY_SOCKET"]{TRANSLATION}
-socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM).sendto(b"READY=1", address)
+socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM).sendmsg([b"READY=1"], [], 0, address)
 while True:
     with listener.accept()[0] as client:
         client.sendall(client.recv(64))
