@@ -10,6 +10,6 @@ Found by a model tester at b78bf57a: `pgbench_stalls_after_alert`. Version 0.4.0
 
 **Cost.** A usual-looking variant from a clean address can hide behind such a number once, and cost a restart.
 
-**Open.** The scenario now completes 230 transactions/s, which is still less than it offers. Version 0.4.0 keeps up by skipping screening. Expected failure: `pgbench_stalls_after_alert`.
+**Open.** The scenario completed 230 transactions/s once, and at most 1 in four later runs. In a trace, the sessions stall before they count as long. From their second transaction on, each request has up to five guesses, each guess gets a literal run of 30 to 100 ms that replays another session too, and the replica closes the connection. Version 0.4.0 keeps up by skipping screening. Expected failure: `pgbench_stalls_after_alert`.
 
 **Test.** `ScreeningProofTest.limits_the_literal_runs_of_a_clean_long_session`.

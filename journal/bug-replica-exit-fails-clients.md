@@ -4,8 +4,8 @@ Found by a model tester at b78bf57a. Version 0.4.0 has the timeouts too.
 
 **Symptom.** After an alert, 5 benign requests/s time out if each ends a Node.js replica that lacks live data. Status blames a flood of variants.
 
-**Cause.** From reading: each one ends the shared and an isolated replica, goes to the verifier, and counts as an exploit.
+**Cause.** In a trace, the first exit counts as an exploit, so the later requests are probable exploits and never skip screening. Each ends an isolated replica, which takes 0.45 s to replace, and then waits for the verifier, which is slower still.
 
-**Fix.** None has been tried.
+**Fix.** None has been tried. To keep up, such input would have to pass without any run, which `skip_screening = "never"` and an attack both exclude.
 
 **Test.** Expected failure: `node_replica_exit_fails_clients`.

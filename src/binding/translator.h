@@ -28,8 +28,8 @@ class Translator {
                                                        Guesses* guesses = nullptr);
   // True, once, if the request repeats a token whose translation has been evicted. The session that
   // issued it must then run again.
-  [[nodiscard]] bool take_evicted_tokens(ByteView request) {
-    return index_.take_evicted_tokens(request);
+  [[nodiscard]] bool take_evicted_tokens(const Scope& scope, ByteView request) {
+    return index_.take_evicted_tokens(scope, request);
   }
   // Whether a value starts near the end of `first` and ends in `second`.
   [[nodiscard]] bool is_value_divided(const Scope& scope, ByteView first, ByteView second);

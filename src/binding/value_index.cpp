@@ -182,17 +182,22 @@ ByteView ValueIndex::Pattern::get_token() const {
   return widen_range(live, core, is_word_byte).slice(live);
 }
 
-bool ValueIndex::take_evicted_tokens(ByteView request) {
+bool ValueIndex::take_evicted_tokens(const Scope& scope, ByteView request) {
   if (evicted_token_tags_.empty()) return false;
-  bool has_evicted_token = false;
+  std::vector<std::uint64_t> evicted_keys;
   for (const std::uint64_t token_key : list_repeated_keys(request)) {
     for (std::uint32_t& tag : get_bucket(evicted_token_tags_, token_key)) {
       if (tag != make_tag(token_key)) continue;
       tag = 0;
-      has_evicted_token = true;
+      evicted_keys.push_back(token_key);
     }
   }
-  return has_evicted_token;
+  if (evicted_keys.empty()) return false;
+  for (const ValueMatch& match : find_matches(scope, request)) {
+    for (const std::uint64_t token_key : list_repeated_keys(match.range.slice(request)))
+      std::erase(evicted_keys, token_key);
+  }
+  return !evicted_keys.empty();
 }
 
 void ValueIndex::add_value(const Scope& scope, ByteView live_reply, ByteView replica_reply,

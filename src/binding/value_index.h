@@ -49,8 +49,8 @@ class ValueIndex {
   // Returns at most kMaxBindingCount matches, sorted and without overlaps, in linear time.
   [[nodiscard]] std::vector<ValueMatch> find_matches(const Scope& scope, ByteView request);
   // Whether the request repeats a token that was evicted, among about the last 100,000. Reports
-  // each eviction once.
-  [[nodiscard]] bool take_evicted_tokens(ByteView request);
+  // each eviction once, and none of a value that a later reply has issued again.
+  [[nodiscard]] bool take_evicted_tokens(const Scope& scope, ByteView request);
   [[nodiscard]] std::size_t get_used_bytes() const { return used_bytes_; }
 
  private:

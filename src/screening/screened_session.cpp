@@ -211,7 +211,7 @@ std::optional<Bytes> ScreenedSession::translate_input(Connection& connection, By
   const screening_wire::Request& request = requests_.front();
   // The guard repeats a lost request with the sessions that issued its tokens.
   if (request.session_id() != 0 && !step_->is_history &&
-      context_.translator.take_evicted_tokens(input))
+      context_.translator.take_evicted_tokens(connection.scope, input))
     return std::nullopt;
   ByteView lookahead;
   if (connection.socket.is_datagram()) {

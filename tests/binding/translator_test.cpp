@@ -20,9 +20,13 @@ TEST(Translator, request_ids_do_not_displace_a_cookie) {
   EXPECT_EQ(translator.translate_request({3, 3}, make_token(0)), make_token(1));
   EXPECT_EQ(translator.translate_request({2, 2}, make_token(9998)), make_token(9999));
   EXPECT_EQ(translator.translate_request({2, 2}, make_token(2)), std::nullopt);
-  EXPECT_FALSE(translator.take_evicted_tokens("USE " + make_token(0)));
-  EXPECT_TRUE(translator.take_evicted_tokens("USE " + make_token(2)));
-  EXPECT_FALSE(translator.take_evicted_tokens("USE " + make_token(2)));
+  EXPECT_FALSE(translator.take_evicted_tokens({}, "USE " + make_token(0)));
+  EXPECT_TRUE(translator.take_evicted_tokens({}, "USE " + make_token(2)));
+  EXPECT_FALSE(translator.take_evicted_tokens({}, "USE " + make_token(2)));
+  // An evicted value that is issued again needs no replay of its first session.
+  translator.add_replies({}, "TOKEN " + make_token(6), "TOKEN " + make_token(123456));
+  EXPECT_FALSE(translator.take_evicted_tokens({}, "USE " + make_token(6)));
+  EXPECT_TRUE(translator.take_evicted_tokens({}, "USE " + make_token(4)));
 }
 
 TEST(Translator, keeps_a_cookie_that_is_in_use) {
