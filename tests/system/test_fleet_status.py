@@ -5,6 +5,7 @@ import signal
 
 from tests.system import freight
 from harness.cluster import ROOT_DIRECTORY, TOY_DIRECTORY, wait_until
+from tests.system.execution_filters import wait_for_service
 from tests.system.freight import FREIGHT, MANIFEST
 
 
@@ -90,9 +91,10 @@ def test_host_with_only_the_filter_of_another_bug_is_exposed(create_cluster):
     for host in cluster:
         host.start()
         host.wait_for_filter_count()
+        wait_for_service(host)  # Until then the host reports no build ID.
     wait_until(lambda: len(first.query("fleet", "status")["filters"]) == 2)
-    wait_until(lambda: "exposed" in read_host_states(first)["host-1"])
     states = read_host_states(first)
+    assert "exposed" in states["host-1"]
     assert "protected" in states["host-0"] and "protected" not in states["host-1"]
 
 
