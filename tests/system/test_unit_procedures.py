@@ -55,6 +55,26 @@ pathlib.Path("store.pid").write_text(str(main_pid))
 serve_clients(records.append, listener)
 """
 DAEMON_SCRIPT = "(python3 /opt/server.py; echo ended) & until [ -s store.pid ]; do sleep 0.1; done"
+RESPAWN_SCRIPT = DAEMON_SCRIPT.replace("(", "(until ").replace("echo ended", "do :; done")
+EXTENDING_SOURCE = """
+notify = ctypes.CDLL("libsystemd.so.0").sd_notify
+def extend_timeout():
+    for _ in range(10 if any(records) else 0):
+        notify(0, b"EXTEND_TIMEOUT_USEC=30000000")
+        time.sleep(0.5)
+run_with_writer(lambda: signal.signal(signal.SIGTERM, lambda *_: None), extend_timeout)
+"""
+# The listener is the lock of the file.
+LOCKING_SOURCE = """
+listener = socket.create_server(("127.0.0.1", 7000))
+pathlib.Path("loaded").write_text(str(os.path.exists("records") and open("records").read()))
+reader, writer = os.pipe()
+if os.fork():
+    serve_clients(lambda record: os.write(writer, record), listener)
+os.close(writer)
+records.append(open(reader, "rb").read())
+save_and_exit(3)
+"""
 RELOAD_SETTING = "ExecReload=/bin/kill -HUP $MAINPID\n"
 
 
@@ -166,3 +186,28 @@ def test_guard_forwards_nothing_to_a_later_owner_of_the_private_port(host, comma
     host.run_shell("systemd-run --uid=nobody python3 /opt/other.py")
     wait_until(lambda: f":{port} " in host.run_shell("ss -Hltn").stdout)
     assert host.run_shell("timeout 3 bash /opt/request.sh ping", check=False).stdout == ""
+
+
+def test_unit_survives_the_respawn_of_the_process_of_the_pid_file(host):
+    host.write_file("/opt/start.sh", RESPAWN_SCRIPT)
+    settings = f"{RELOAD_SETTING}Type=forking\nPIDFile=/var/lib/store/store.pid\nRestart=no\n"
+    main_pid = adopt_store(host, DAEMON_SOURCE, f"{settings}ExecStart=\nExecStart=sh /opt/start.sh")
+    for _ in range(2):
+        host.run_shell("rm -f /var/lib/store/reloaded; systemctl reload store")
+        wait_until(lambda: read_state_file(host, "reloaded"))
+        host.run_shell(f"kill {main_pid}")
+        wait_until(lambda pid=main_pid: send_request(host, "ping") not in ("", pid), 20)
+        main_pid = send_request(host, "ping")
+
+
+def test_worker_extends_the_stop_timeout_after_the_main_process_has_ended(host):
+    adopt_store(host, EXTENDING_SOURCE, "NotifyAccess=all\nTimeoutStopSec=3")
+    host.run_shell("systemctl stop store")
+    assert read_state_file(host) == "parcel"
+
+
+def test_restart_waits_for_a_saving_worker_that_holds_the_listener(host):
+    adopt_store(host, LOCKING_SOURCE, "KillMode=process")
+    host.run_shell("systemctl restart store")
+    wait_until(lambda: send_request(host, "ping"))
+    assert read_state_file(host, "loaded") == "parcel"

@@ -119,7 +119,7 @@ std::optional<signalfd_siginfo> MainProcessProxy::take_signal() {
 }
 
 void MainProcessProxy::send_datagram(int socket, ByteView text, std::vector<int> descriptors) {
-  if (!is_started_) {
+  if (!socket_.is_valid()) {
     std::ignore = send_with_descriptors(socket, text, descriptors);
     return;
   }

@@ -29,7 +29,7 @@ class MainProcessProxy {
   void flush_signals();
   [[nodiscard]] std::optional<signalfd_siginfo> take_signal();
   [[nodiscard]] bool has_signal() const { return !signals_.empty(); }
-  // Sends on a connected socket with the proxy's credentials, or with the caller's before the fork.
+  // Sends on a connected socket with the proxy's credentials, or the caller's without a proxy.
   void send_datagram(int socket, ByteView text, std::vector<int> descriptors);
   // The proxy dies of signal_number, or exits with exit_status if that is 0.
   void request_exit(int exit_status, int signal_number);

@@ -76,6 +76,11 @@ void ServiceProcesses::observe_socket(int process_id, int socket, bool is_listen
 std::optional<ProcessEnd> ServiceProcesses::observe_termination(const TaskEvent& event,
                                                                 bool has_faulted) {
   const ProcessEnd end{event, has_faulted && get_exit_status(event) != 0};
+  // systemd does not notice the end of a main process that has a parent, which may start it again.
+  if (event.task_id == main_id_ && !is_terminating_ && task_ids_.contains(pid_file_root_id_)) {
+    main_id_ = std::exchange(pid_file_root_id_, 0);
+    main_executable_ = read_task_link(main_id_, "exe");
+  }
   const bool is_main = event.task_id == main_id_;
   const bool is_server = event.task_id == server_id_;
   if (is_main) main_id_ = 0;
@@ -194,7 +199,8 @@ void ServiceProcesses::handle_main_end(const ProcessEnd& end, bool was_server) {
 }
 
 void ServiceProcesses::apply_pid_file() {
-  if (pid_file_path_.empty() || !has_daemonised_ || !has_listened_ || main_end_ || is_terminating_)
+  if (pid_file_path_.empty() || pid_file_root_id_ != 0 || !has_daemonised_ || !has_listened_ ||
+      main_end_ || is_terminating_)
     return;
   const Result<Bytes> text =
       open_regular_file(pid_file_path_).and_then([](const FileDescriptor& file) {
@@ -204,7 +210,7 @@ void ServiceProcesses::apply_pid_file() {
   if (!task_ids_.contains(process_id) || !is_process(process_id)) return;
   main_id_ = process_id;
   main_executable_ = read_task_link(main_id_, "exe");
-  pid_file_path_.clear();
+  pid_file_root_id_ = find_root_ancestor(main_id_);
 }
 
 bool ServiceProcesses::has_server_name(int process_id) const {

@@ -133,7 +133,8 @@ class ServiceProcesses {
   Protocol protocol_;
   ListenerWatch watch_;
   ListenerWatch extra_watch_;  // The listeners after the first.
-  std::string pid_file_path_;  // Empty once it is applied.
+  std::string pid_file_path_;
+  int pid_file_root_id_ = 0;  // The topmost ancestor of that file's process, once it is applied.
 
   int main_id_ = 0;    // 0 if there is none.
   int server_id_ = 0;  // Likewise.

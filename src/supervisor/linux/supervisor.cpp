@@ -227,6 +227,14 @@ class Supervisor {
            processes.is_termination_ignored();
   }
 
+  // Without Tocsin, a survivor's listener makes the next instance's bind fail. That instance gets
+  // another private port, so it must not start yet. ExecStop= may be waiting for $MAINPID.
+  [[nodiscard]] bool must_wait_for_listener() const {
+    return get_unit_kill_mode() == "process" && run_->get_processes().has_listener() &&
+           get_current_time() - main_end_time_.value() < settings_->stop_timeout &&
+           read_stop_command_state() != StopCommandState::Running;
+  }
+
   // From now on the supervisor only traces the remaining processes, which would die without it.
   void release_processes() {
     is_released_ = true;
@@ -264,6 +272,7 @@ class Supervisor {
   void stop_defunct_service() {
     if (is_released_) return;
     if (can_release_processes()) {
+      if (must_wait_for_listener()) return run_->postpone_termination(kStopCommandPollInterval);
       const ServiceEnd end = select_unit_end(run_->get_main_end());
       if (!run_->get_processes().has_listener()) link_.report_stop(end.reason);
       release_processes();

@@ -1,0 +1,9 @@
+# With `KillMode=process`, a restart overlaps a saving worker
+
+- **Found by** a model tester after 1429e763, which caused it.
+- **Symptom.** The new instance loaded outdated data, and later overwrote the old worker's save.
+- **Cause.** Without Tocsin the worker's listener makes the next bind fail. The next supervisor chose another private port.
+- **Fix.** In that mode `$MAINPID` lasts while a listener is open. Cost: a stop can take `stop_timeout` longer.
+- **Test.** `test_restart_waits_for_a_saving_worker_that_holds_the_listener`.
+- **Not covered,** by the code and without a test: a save beyond `stop_timeout`, SIGKILL for `$MAINPID`, and a main process
+  that ends during `ExecStop=`, which may be waiting for `$MAINPID` before it tells the worker to save.
