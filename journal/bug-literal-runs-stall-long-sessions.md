@@ -10,6 +10,8 @@ Found by a model tester at b78bf57a: `pgbench_stalls_after_alert`. Version 0.4.0
 
 **Cost.** A usual-looking variant from a clean address can hide behind such a number once, and cost a restart.
 
-**Open.** The scenario completed 230 transactions/s once, and at most 1 in four later runs. In a trace, the sessions stall before they count as long. From their second transaction on, each request has up to five guesses, each guess gets a literal run of 30 to 100 ms that replays another session too, and the replica closes the connection. Version 0.4.0 keeps up by skipping screening. Expected failure: `pgbench_stalls_after_alert`.
+**Second fix.** Most runs still completed at most 1 transaction/s. A balance in a row that the replica lacked was replaced in later queries by bytes with a NUL, so the replica closed the connection and each request replayed its history. A decimal number is no longer replaced so. Test: `Translator.keeps_a_decimal_number_of_a_row_that_the_replica_lacks`.
+
+**Open.** The scenario now completes 6 to 160 transactions/s. In a trace the replica keeps up, with 4,000 requests/s, once the sessions count as long. That takes 6 s, because each earlier literal run also replays a session that matches by chance, in about 30 ms. The stall returned when the shared replica lost its sessions. Version 0.4.0 keeps up by skipping screening. Expected failure: `pgbench_stalls_after_alert`.
 
 **Test.** `ScreeningProofTest.limits_the_literal_runs_of_a_clean_long_session`.

@@ -35,7 +35,11 @@ bool is_misaligned_word(ByteView request, const ValueMatch& match) {
   const auto is_name_byte = [](char byte) {
     return (is_word_byte(byte) && !is_digit(byte)) || byte == '_' || byte == ' ';
   };
-  return match.is_uncertain && std::ranges::all_of(match.range.slice(request), is_name_byte) &&
+  const ByteView value = match.range.slice(request);
+  // Both bytes of a binary handle can be digits by chance.
+  const bool is_number =
+      value.size() > 2 && value.find_first_not_of("+-.0123456789") == ByteView::npos;
+  return match.is_uncertain && (is_number || std::ranges::all_of(value, is_name_byte)) &&
          match.replica_value.find('\0') != Bytes::npos;
 }
 

@@ -29,6 +29,17 @@ TEST(Translator, request_ids_do_not_displace_a_cookie) {
   EXPECT_TRUE(translator.take_evicted_tokens({}, "USE " + make_token(4)));
 }
 
+TEST(Translator, keeps_a_decimal_number_of_a_row_that_the_replica_lacks) {
+  for (const Bytes number : {"2256", "-772", "1.25"}) {
+    Translator translator;
+    translator.add_replies(
+        {1, 1}, "T\0\0\0\6\0\0D\0\0\0\16\0\1\0\0\0\4"s + number + "C\0\0\0\15SELECT 1\0Z\0\0\0\5T"s,
+        "T\0\0\0\6\0\0C\0\0\0\15SELECT 0\0Z\0\0\0\5T"s);
+    EXPECT_EQ(translator.translate_request({1, 1}, "Q\0\0\0\17ADD ("s + number + ")"),
+              std::nullopt);
+  }
+}
+
 TEST(Translator, keeps_a_cookie_that_is_in_use) {
   Translator translator(std::size_t{64} << 10);
   for (std::uint64_t number = 0; number < 10000; number += 2) {
