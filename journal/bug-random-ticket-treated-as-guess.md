@@ -8,6 +8,8 @@ Found by a model tester at 0a55ba21. Version 0.4.0 does not have it.
 
 **Fix.** Two values of at least four bytes that both look random are a token, as in 0.4.0. An error text, a length or a status code does not look so.
 
-**Limit.** A ticket that is mostly printable by chance remains a guess: about one pair in 15 with four bytes, and one in 1,000 with sixteen.
+**Second fix.** A model tester at 0c4342d1 showed that one 4-byte ticket in 20 does not look random. A value is now also a token if both replies start with the same byte and agree in the four bytes after it.
 
-**Tests.** The two ticket tests of `tests/system/test_replica_errors.py`.
+**Limit.** Such a short ticket remains a guess if the replies differ directly after it.
+
+**Tests.** The two ticket tests of `tests/system/test_replica_errors.py`, and `Translator.an_aligned_field_in_replies_of_different_lengths_is_no_guess`.

@@ -132,6 +132,14 @@ bool resembles_random_bytes(ByteView value) {
          5 * std::ranges::count_if(value, is_unprintable) > size;
 }
 
+// A result and an error differ from their type or status on, whereas two results agree again.
+bool is_aligned_field(ByteView live, ByteView replica, const ValuePair& value) {
+  constexpr std::size_t kMinEqualBytes = 4;
+  const ByteView suffix = live.substr(value.live.end, kMinEqualBytes);
+  return live.front() == replica.front() && suffix.size() == kMinEqualBytes &&
+         replica.substr(value.replica.end).starts_with(suffix);
+}
+
 std::vector<ValuePair> find_binary_values(ByteView live, ByteView replica) {
   const std::vector<ValuePair> text_values = find_text_in_binary(live, replica);
   std::vector<ValuePair> values = text_values;
@@ -153,6 +161,7 @@ std::vector<ValuePair> find_binary_values(ByteView live, ByteView replica) {
                      previous.replica.end, values);
   for (ValuePair& value : values) {
     value.is_uncertain = !value.is_text && live_size != replica_size &&
+                         !is_aligned_field(live, replica, value) &&
                          !(resembles_random_bytes(value.live.slice(live)) &&
                            resembles_random_bytes(value.replica.slice(replica)));
   }

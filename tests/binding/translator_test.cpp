@@ -40,6 +40,19 @@ TEST(Translator, keeps_a_decimal_number_of_a_row_that_the_replica_lacks) {
   }
 }
 
+TEST(Translator, an_aligned_field_in_replies_of_different_lengths_is_no_guess) {
+  const Bytes header = "\x81\0\0\0"s;
+  for (const Bytes& ticket : {"k#Q!"s, "\x91\0\xc3\x17"s}) {
+    Translator translator;
+    translator.add_replies({1, 1}, Bytes(header).append(ticket).append(32, '\0'),
+                           Bytes(header).append("\xe1\x85\xb2\xf4").append(20, '\0'));
+    Guesses guesses;
+    EXPECT_EQ(translator.translate_request({1, 1}, header + ticket, &guesses),
+              header + "\xe1\x85\xb2\xf4");
+    EXPECT_EQ(guesses.applied, 0U);
+  }
+}
+
 TEST(Translator, keeps_a_cookie_that_is_in_use) {
   Translator translator(std::size_t{64} << 10);
   for (std::uint64_t number = 0; number < 10000; number += 2) {
