@@ -118,6 +118,8 @@ def test_helper_that_fails_only_in_replicas_refutes_nothing(start_helper_user, d
     "script",
     [
         "mkdir installed",
+        ": > installed",
+        "mkdir -p state",
         "mkdir -p spool && mkdir installed 2>/dev/null",
         'test -n "$(mkdir -pv installed)"',
         "dd if=/dev/null of=state conv=excl status=none",

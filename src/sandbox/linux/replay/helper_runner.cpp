@@ -15,6 +15,7 @@
 #include "platform/linux/process/ptrace_step.h"
 #include "sandbox/linux/binary/module_map.h"
 #include "sandbox/linux/confinement/replica_root.h"
+#include "sandbox/linux/replay/call_analysis.h"
 
 namespace tocsin {
 namespace {
@@ -139,7 +140,8 @@ void HelperRunner::observe_event(const TaskEvent& event) {
     has_unknown_result_ |=
         event.kind == TaskEventKind::Killed || (task->second.has_called_mkdir && event.value != 0);
     tasks_.erase(task);
-    has_unknown_result_ |= tasks_.empty() && !examined_programs_.empty();
+    has_unknown_result_ |= tasks_.empty() && (!examined_programs_.empty() ||
+                                              (has_unverified_write_ && event.value == 0));
   } else if (event.kind == TaskEventKind::Exec) {
     const std::string program_name = task->second.syscall.program_name;
     examined_programs_.erase(program_name);
@@ -171,6 +173,7 @@ bool HelperRunner::enter_syscall(int task_id, const Registers& registers) {
     case SYS_mkdir:
     case SYS_mkdirat:
       task.has_called_mkdir = true;
+      record_write(task_id, registers, number == SYS_mkdirat);
       return !has_emulated_user(task_id);
     case SYS_chdir:
       return task.has_called_mkdir;
@@ -190,6 +193,14 @@ bool HelperRunner::enter_syscall(int task_id, const Registers& registers) {
     default:
       return is_one_of(number, kDescriptorSyscalls) || is_one_of(number, kProcessSyscalls);
   }
+}
+
+// Only in /tmp can every user of the host create an entry.
+void HelperRunner::record_write(int task_id, const Registers& registers, bool has_descriptor) {
+  const Path path =
+      read_base_directory(task_id, registers, has_descriptor) /
+      Path(read_task_string(task_id, has_descriptor ? registers.rsi : registers.rdi, PATH_MAX));
+  has_unverified_write_ |= path != "/tmp" && path.parent_path() != "/tmp";
 }
 
 // Such a task has the file access of the sandbox's only real user.
@@ -221,6 +232,7 @@ bool HelperRunner::enter_lookup(int task_id, const Registers& registers, bool ha
   if (task.syscall.may_fail)
     return path != "/sys/fs/selinux" || !context.system_files.has_selinux();
   if (lookup.is_host_specific) return false;
+  if ((lookup.open_flags & O_CREAT) != 0) record_write(task_id, registers, has_descriptor);
   // If this succeeds, it acts on scratch space, whether or not the host has the file.
   if ((lookup.open_flags & (O_ACCMODE | O_CREAT)) != 0)
     return (lookup.open_flags & (O_ACCMODE | O_CREAT)) == (O_WRONLY | O_CREAT) &&

@@ -52,6 +52,7 @@ class HelperRunner {
   [[nodiscard]] bool enter_syscall(int task_id, const Registers& registers);
   [[nodiscard]] bool enter_lookup(int task_id, const Registers& registers, bool has_descriptor);
   [[nodiscard]] bool is_startup_probe(int task_id, const PathLookup& lookup);
+  void record_write(int task_id, const Registers& registers, bool has_descriptor);
   [[nodiscard]] bool has_emulated_user(int task_id) const;
   [[nodiscard]] bool leave_syscall(int task_id, Registers registers);
   // Returns the copy's path in the replica.
@@ -63,6 +64,7 @@ class HelperRunner {
   // A program's owner and times differ on the host, so stat counts only if execve follows.
   std::set<std::string> examined_programs_;
   std::uint64_t copied_bytes_ = 0;
+  bool has_unverified_write_ = false;  // It can fail on the host, so status 0 does not count.
   bool has_unknown_result_ = false;
 };
 
