@@ -75,6 +75,22 @@ os.close(writer)
 records.append(open(reader, "rb").read())
 save_and_exit(3)
 """
+DRAINING_SOURCE = """
+listener = socket.create_server(("127.0.0.1", 7000))
+while True:
+    with listener.accept()[0] as client:
+        if (record := client.recv(64)) != b"hold":
+            records.append(record.replace(b"ping", b""))
+            client.sendall(b"%d" % main_pid)
+        elif os.fork() == 0:
+            listener.close()
+            signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+            pathlib.Path("held").write_text("yes")
+            signal.sigwait([signal.SIGTERM])
+            time.sleep(1)
+            client.sendall(b"done")
+            save_and_exit(0)
+"""
 RELOAD_SETTING = "ExecReload=/bin/kill -HUP $MAINPID\n"
 
 
@@ -211,3 +227,11 @@ def test_restart_waits_for_a_saving_worker_that_holds_the_listener(host):
     host.run_shell("systemctl restart store")
     wait_until(lambda: send_request(host, "ping"))
     assert read_state_file(host, "loaded") == "parcel"
+
+
+def test_stop_without_the_agent_keeps_the_connection_of_a_draining_worker(host):
+    adopt_store(host, DRAINING_SOURCE)
+    host.run_shell("setsid bash /opt/request.sh hold >/run/client.log 2>&1 &")
+    wait_until(lambda: read_state_file(host, "held"))
+    host.run_shell("systemctl stop tocsin; systemctl stop store")
+    assert read_state_file(host) == "parcel"

@@ -265,6 +265,8 @@ class Supervisor {
 
   void handle_agent_loss() {
     if (!is_stopping_) handle_signal({SIGTERM});
+    // In these modes systemd ends the remaining processes, which may first finish their requests.
+    if (get_unit_kill_mode() == "control-group" || get_unit_kill_mode() == "mixed") return;
     // Processes that get no more execution filters must get no more input.
     if (is_released_ && run_) run_->get_processes().reset_private_sockets();
   }
