@@ -235,3 +235,17 @@ def test_stop_without_the_agent_keeps_the_connection_of_a_draining_worker(host):
     wait_until(lambda: read_state_file(host, "held"))
     host.run_shell("systemctl stop tocsin; systemctl stop store")
     assert read_state_file(host) == "parcel"
+
+
+def test_low_byte_of_the_supervisor_id_is_never_zero(host):
+    """A guard of version 0.4.0 reads only that byte of the build flag."""
+    script = "until (( $(echo $BASHPID) % 256 == remainder )); do :; done"
+    host.write_file("/opt/advance_pid.sh", f"remainder=$(</opt/remainder)\n{script}")
+    host.write_file("/opt/remainder", "1")
+    adopt_store(host, "serve_clients(records.append)", "ExecStartPre=bash /opt/advance_pid.sh")
+    for remainder in range(247, 255):
+        host.write_file("/opt/remainder", str(remainder))
+        host.run_shell("systemctl reset-failed store; systemctl restart store")
+        main_pid = wait_until(lambda: send_request(host, "ping"))
+        line = host.run_shell(f"grep TracerPid /proc/{main_pid}/status").stdout
+        assert int(line.split()[1]) % 256 != 0

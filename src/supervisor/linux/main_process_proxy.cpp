@@ -60,6 +60,16 @@ void execute_request(const DescriptorMessage& request) {
   exit_process(WEXITSTATUS(status), WIFSIGNALED(status) ? WTERMSIG(status) : 0);
 }
 
+// The build flag holds the supervisor's ID, and a guard of version 0.4.0 reads only its low byte.
+int fork_with_nonzero_low_byte() {
+  while (true) {
+    const int child_id = fork();
+    if (child_id < 0 || (child_id == 0 ? getpid() : child_id) % 256 != 0) return child_id;
+    if (child_id == 0) std::_Exit(0);
+    waitpid(child_id, nullptr, 0);
+  }
+}
+
 bool poll_socket(int socket, Duration timeout) {
   pollfd entry{socket, POLLIN, 0};
   return socket >= 0 && poll_descriptors({&entry, 1}, timeout);
@@ -74,7 +84,7 @@ Result<> MainProcessProxy::fork_supervisor(int signal_descriptor) {
   const FileDescriptor proxy_socket(sockets[0]);
   FileDescriptor supervisor_socket(sockets[1]);
   set_dumpable(false);  // The service must not be able to use the proxy, which is not traced.
-  const int child_id = fork();
+  const int child_id = fork_with_nonzero_low_byte();
   if (child_id < 0) return make_system_error("cannot fork the supervisor");
   if (child_id > 0) {
     supervisor_socket.reset();

@@ -49,7 +49,8 @@ Result<std::shared_ptr<SharedFlag>> SharedFlag::map_file(FileDescriptor descript
 Result<std::shared_ptr<SharedFlag>> SharedFlag::create() {
   FileDescriptor file(memfd_create("tocsin-flag", MFD_CLOEXEC | MFD_ALLOW_SEALING));
   if (!file.is_valid()) return make_system_error("cannot create a shared flag");
-  TOCSIN_RETURN_IF_ERROR(write_all(file.get(), '\1' + Bytes(kFlagBytes - 1, '\0')));
+  // Version 0.4.0 requires a size of one byte. Mappings share the whole page; see BUGS in mmap(2).
+  TOCSIN_RETURN_IF_ERROR(write_all(file.get(), "\1"));
   TOCSIN_ASSIGN_OR_RETURN(flag, map_file(std::move(file), PROT_READ | PROT_WRITE));
   if (fcntl(flag->descriptor_->get(), F_ADD_SEALS, kSeals) != 0)
     return make_system_error("cannot seal a shared flag");
@@ -57,7 +58,6 @@ Result<std::shared_ptr<SharedFlag>> SharedFlag::create() {
 }
 
 Result<std::shared_ptr<const SharedFlag>> SharedFlag::open(FileDescriptor descriptor) {
-  // An older supervisor's file has one byte; the rest of its page reads as 0.
   const int seals = fcntl(descriptor.get(), F_GET_SEALS);
   if (seals < 0 || (seals & kSeals) != kSeals ||
       read_file_metadata(descriptor.get()).size_bytes == 0) {
