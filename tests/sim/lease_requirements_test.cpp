@@ -1,6 +1,7 @@
 // The lease on the worst link that it must survive. TOCSIN_HOST_COUNT=40000 runs these tests on a
 // full fleet, and they print what they measure.
 #include <fmt/ranges.h>
+#include <gtest/gtest-spi.h>
 
 #include <thread>
 
@@ -419,6 +420,35 @@ TEST_P(LeaseRequirement, third_of_many_sites_closes) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seed, LeaseRequirement, list_seeds(1));
+
+// Expected failures: see journal/bug-election-traffic.md.
+class ElectionTraffic : public LeaseRequirement {
+ protected:
+  // Voting starts 10 s after the closure.
+  void measure_first_election() {
+    const auto& witnesses = get_membership().get_layout().get_committee(0).witnesses;
+    for (const HostIndex host : random_.draw_sample(witnesses, 80)) get_host(host).cut_power();
+    expect_closure([](HostIndex /*host*/) { return true; });
+    EXPECT_NONFATAL_FAILURE(expect_traffic_below(kCeilingMegabits, 13s), "(peak) <");
+    EXPECT_TRUE(wait_until_serving(2s));
+  }
+};
+
+TEST_P(ElectionTraffic, first_election_stays_below_the_ceiling) {
+  start_sites(list_site_sizes(2500));
+  measure_first_election();
+}
+
+TEST_P(ElectionTraffic, election_among_many_sites_stays_below_the_ceiling) {
+  settings_.network = {.wan_round_trip = 280ms, .wan_megabits_per_second = 2};
+  settings_.network.wan_loss = 0.15;
+  std::vector<std::size_t> site_sizes(41, 50);
+  site_sizes[0] = 500;
+  start_sites(site_sizes);
+  measure_first_election();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, ElectionTraffic, testing::Values(30001));
 
 }  // namespace
 }  // namespace tocsin::sim
