@@ -126,5 +126,23 @@ At 13b91f18. No other simulator test and no thin-WAN drill was run with these se
 | `fleet_reopens_without_its_witnesses` | 3, and 30001 | Passed; 30001 peaks at 0.79 Mbit/s after the roster change |
 
 The ceiling is still exceeded. In a trace of seed 30001, the first site received 1.07 Mbit/s in one second of the first election,
-which the test does not measure. `EpochVotes` were 80 of the 134 kB. The likely cause is that each host that hears of a new epoch requests
-its votes, with a limit per host and none per site. No fix was tried, and no test shows it.
+which the test does not measure. `EpochVotes` were 80 of the 134 kB. See [the bug's entry](bug-election-traffic.md).
+
+## Thin-WAN drills
+
+At 492b37f1: 100 real hosts on 6 cores, seeds 1 to 3. **No connected host closed in any of the 15 runs.** The first 12 ran beside
+low-priority simulations and builds.
+
+| Scenario | Passed | Last connected host, ms | Peak before the release, Mbit/s |
+|---|---|---|---|
+| `thin-wan` | 3 of 3 | 857 | 0.94 |
+| `half-loss` | 3 of 3 | 686 | 0.99 |
+| `hostile-site` | 3 of 3 | 374 | 1.002 |
+| `thin-wan-partition` | 0 of 3 | 345 | 1.02 |
+| The same, without the simulations | 0 of 3 | 383 | 1.04 |
+
+- The returning site recovered in 3.7 to 3.9 s, against a target of 3 s. Version 0.4.0 took at most 1.9 s on these seeds. That matches the
+  known delay by liars (`test_site_serves_within_three_seconds_of_a_heal_among_liars`).
+- In the first partition run of seed 3, the worm infected a connected host 213 ms after the first trigger. The rest of its site was
+  protected by 253 ms. No trigger reached the bug on a returning host.
+- The start exceeded 1 Mbit/s in 6 runs, and in 1 of 3 with 0.4.0. Those scenarios do not check it, and the cause was not traced.
