@@ -249,3 +249,14 @@ def test_low_byte_of_the_supervisor_id_is_never_zero(host):
         main_pid = wait_until(lambda: send_request(host, "ping"))
         line = host.run_shell(f"grep TracerPid /proc/{main_pid}/status").stdout
         assert int(line.split()[1]) % 256 != 0
+
+
+def test_stop_command_sees_the_end_of_the_process_of_the_pid_file(host):
+    host.write_file("/opt/start.sh", DAEMON_SCRIPT.replace("echo ended", "sleep 600"))
+    wait_command = "while kill -0 $MAINPID; do sleep 0.1; done"
+    host.write_file("/opt/stop.sh", f"kill -USR1 $MAINPID; {wait_command}; echo yes >flushed")
+    settings = "Type=forking\nPIDFile=/var/lib/store/store.pid\nExecStop=sh /opt/stop.sh\n"
+    settings += "TimeoutStopSec=10\nExecStart=\nExecStart=sh /opt/start.sh"
+    adopt_store(host, DAEMON_SOURCE, settings)
+    host.run_shell("rm -f /var/lib/store/flushed; systemctl stop store")
+    assert read_state_file(host, "flushed")

@@ -15,6 +15,7 @@
 #include "supervisor/linux/input_wait.h"
 #include "supervisor/linux/orphaned_connections.h"
 #include "supervisor/linux/service_manager.h"
+#include "supervisor/linux/stop_command.h"
 
 namespace tocsin {
 namespace {
@@ -77,7 +78,8 @@ std::optional<ProcessEnd> ServiceProcesses::observe_termination(const TaskEvent&
                                                                 bool has_faulted) {
   const ProcessEnd end{event, has_faulted && get_exit_status(event) != 0};
   // systemd does not notice the end of a main process that has a parent, which may start it again.
-  if (event.task_id == main_id_ && !is_terminating_ && task_ids_.contains(pid_file_root_id_)) {
+  if (event.task_id == main_id_ && !is_terminating_ && task_ids_.contains(pid_file_root_id_) &&
+      read_stop_command_state() != StopCommandState::Running) {
     main_id_ = std::exchange(pid_file_root_id_, 0);
     main_executable_ = read_task_link(main_id_, "exe");
   }
