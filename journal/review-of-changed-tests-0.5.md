@@ -61,19 +61,22 @@ Another model that wrote none of them read the same paths and `sim`, up to 3c254
 
 ## Changes after b78bf57
 
-A third model that wrote none of them read `tests`, `drill` and `docs/guarantees.md`, up to af92268. No seed or load was changed.
+A third model that wrote none of them read `tests`, `drill` and `docs/guarantees.md`, up to ba4b0ba. No seed was changed, and no load reduced.
 
 | Weaker, or unreliable | Result |
 |---|---|
 | bc93c4e deleted a scenario whose option `--restart` still lost writes | Restored as `guard_restart_fails_stop_command` |
-| The toy of 8db4d19 has only ticket bytes above 127 | With random 32-bit tickets, 4 to 6 of 100 valid sessions were blocked: `short_ticket_blocks_benign_request` |
+| The toy of 8db4d19 has only ticket bytes above 127 | With random 32-bit tickets, 4 to 6 of 100 valid sessions were blocked. After cab9970, none of 200 |
 | `test_host_with_only_the_filter_of_another_bug_is_exposed` failed once under load | It queried before both services had a build ID, and now waits for that. Such a host still shows as PROTECTED until its service starts |
+| `test_announced_process_succeeds_a_terminated_main_process` failed once under load | The test is right and unchanged: it met a [race in the supervisor](bug-main-end-overtakes-announcement.md) |
+| P4 no longer counts a unit's `ExecStop=` as a client | **Not restored:** it is the cost of [keeping that command's writes](bug-stop-command-needs-open-guard.md) |
 
 | As strict, or stricter | Reason |
 |---|---|
 | 8197bc7: the second TLS client sends `close_notify` | The test was wrong. Its old client killed the unguarded toy in 10 of 10 runs, and the new one in none. The stalled client and the assertions are unchanged |
 | 17fe0e3: the drill's excuse for a lost login | It has one more condition |
 | Seven other deleted Linux scenarios | Each has an ordinary test instead, and each still passed when rerun |
+| The scan of Redis | Its ordinary test has twice the keys, and the same limit |
 | Two deleted Windows scenarios, and `test_open_bugs.py` | By reading, their replacements have the same cases and more assertions |
 | Five undone fixes | Their expected failures are back. The tests that remain lost only assertions on the undone mechanisms |
 | Samba's adoption, and other former expected failures | A retry or a marker is gone |
