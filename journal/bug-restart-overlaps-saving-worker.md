@@ -5,5 +5,9 @@
 - **Cause.** Without Tocsin the worker's listener makes the next bind fail. The next supervisor chose another private port.
 - **Fix.** In that mode `$MAINPID` lasts while a listener is open. Cost: a stop can take `stop_timeout` longer.
 - **Test.** `test_restart_waits_for_a_saving_worker_that_holds_the_listener`.
-- **Not covered,** by the code and without a test: a save beyond `stop_timeout`, SIGKILL for `$MAINPID`, and a main process
-  that ends during `ExecStop=`, which may be waiting for `$MAINPID` before it tells the worker to save.
+- **Second fix.** `ExecStop=` may be waiting for `$MAINPID`, which must then end at once. So the agent accepts the next
+  supervisor only when the old listener has closed. Cost: a start can take `stop_timeout` longer too.
+- **Tests.** `test_restart_with_a_stop_command_waits_for_a_worker_that_holds_the_listener`,
+  `test_restart_waits_only_stop_timeout_for_a_worker_that_holds_the_listener`.
+- **Not covered,** by the code and without a test: a save beyond `stop_timeout`, SIGKILL for `$MAINPID`, and a restart
+  with `ExecStop=` while the agent is absent, if the new supervisor reaches the next agent first.

@@ -91,6 +91,10 @@ while True:
             client.sendall(b"done")
             save_and_exit(0)
 """
+GATED_DRAINING_SOURCE = DRAINING_SOURCE.replace(
+    "signal.sigwait([signal.SIGTERM])", 'while not os.path.exists("resume"): time.sleep(0.1)'
+)
+WAITING_STOP_SCRIPT = "kill $MAINPID; while kill -0 $MAINPID; do sleep 0.1; done"
 RELOAD_SETTING = "ExecReload=/bin/kill -HUP $MAINPID\n"
 
 
@@ -234,6 +238,69 @@ def test_stop_without_the_agent_keeps_the_connection_of_a_draining_worker(host):
     host.run_shell("setsid bash /opt/request.sh hold >/run/client.log 2>&1 &")
     wait_until(lambda: read_state_file(host, "held"))
     host.run_shell("systemctl stop tocsin; systemctl stop store")
+    assert read_state_file(host) == "parcel"
+
+
+def test_restart_with_a_stop_command_waits_for_a_worker_that_holds_the_listener(host):
+    host.write_file("/opt/stop.sh", WAITING_STOP_SCRIPT)
+    adopt_store(host, LOCKING_SOURCE, "KillMode=process\nExecStop=sh /opt/stop.sh")
+    host.run_shell("systemctl restart store")
+    wait_until(lambda: send_request(host, "ping"))
+    assert read_state_file(host, "loaded") == "parcel"
+
+
+def test_restart_waits_only_stop_timeout_for_a_worker_that_holds_the_listener(host):
+    host.write_file("/opt/stop.sh", WAITING_STOP_SCRIPT)
+    source = LOCKING_SOURCE.replace("save_and_exit(3)", "save_and_exit(600)")
+    main_pid = adopt_store(host, source, "KillMode=process\nExecStop=sh /opt/stop.sh")
+    host.run_shell("""sed -i '/^name = "store"/a stop_timeout = "3s"' /etc/tocsin/tocsin.toml""")
+    host.run("config", "reload")
+    host.run_shell("systemctl restart store")
+    wait_until(lambda: send_request(host, "ping") not in ("", main_pid))
+
+
+def kill_agent_during_drain(host):
+    host.run_shell("setsid bash /opt/request.sh hold >/run/client.log 2>&1 &")
+    wait_until(lambda: read_state_file(host, "held"))
+    host.run_shell("systemctl stop --no-block store")
+    wait_until(lambda: host.run_shell("systemctl show -P MainPID store").stdout.strip() == "0")
+    host.run_shell("systemctl kill --kill-whom=main -s KILL tocsin")
+
+
+@pytest.mark.parametrize("kill_mode", ["process", "unstated"])
+def test_agent_crash_keeps_the_connection_of_a_draining_worker(host, kill_mode):
+    host.write_file("/opt/stop.sh", WAITING_STOP_SCRIPT)
+    settings = {
+        "process": "KillMode=process",
+        "unstated": "UnsetEnvironment=TOCSIN_KILL_MODE\nExecStop=sh /opt/stop.sh",
+    }
+    adopt_store(host, GATED_DRAINING_SOURCE, settings[kill_mode])
+    kill_agent_during_drain(host)
+    host.run_shell("touch /var/lib/store/resume")
+    assert wait_until(lambda: read_state_file(host), 20) == "parcel"
+
+
+def test_unit_starts_after_the_supervisor_of_a_leftover_worker_has_reconnected(host):
+    main_pid = adopt_store(host, GATED_DRAINING_SOURCE, "KillMode=process\nRestart=no")
+    kill_agent_during_drain(host)
+    host.run_shell("systemctl restart tocsin")
+    wait_until(lambda: host.get_service_status().get("build_id"))
+    host.run_shell("systemctl start store")
+    wait_until(lambda: send_request(host, "ping") not in ("", main_pid))
+    # The old worker gets no more execution filters, so its connection must end.
+    wait_until(lambda: not host.run_shell("ss -Ht state established dport = 7000").stdout)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="see Known issues in README.md")
+def test_restart_keeps_the_connection_of_a_draining_worker(host):
+    source = GATED_DRAINING_SOURCE.replace('write_text("yes")', "write_text(str(os.getpid()))")
+    main_pid = adopt_store(host, source, "KillMode=process")
+    host.run_shell("setsid bash /opt/request.sh hold >/run/client.log 2>&1 &")
+    worker_pid = wait_until(lambda: read_state_file(host, "held"))
+    host.run_shell("systemctl restart store")
+    wait_until(lambda: send_request(host, "ping") not in ("", main_pid))
+    host.run_shell("touch /var/lib/store/resume")
+    wait_until(lambda: host.run_shell(f"kill -0 {worker_pid}", check=False).returncode != 0)
     assert read_state_file(host) == "parcel"
 
 

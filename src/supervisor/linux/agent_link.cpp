@@ -4,10 +4,10 @@
 
 #include "platform/clock.h"
 #include "platform/linux/confinement/namespaces.h"
+#include "platform/linux/network/local_socket.h"
 #include "platform/linux/network/service_socket.h"
 #include "platform/linux/process/process_control.h"
 #include "platform/local_peer.h"
-#include "platform/local_socket.h"
 
 namespace tocsin {
 namespace {
@@ -18,6 +18,7 @@ constexpr Duration kReconnectInterval = std::chrono::milliseconds(50);
 
 void AgentLink::report_event(ServiceEvent event) {
   if (is_state_event(event)) latest_state_ = event;
+  if (std::holds_alternative<RunningService>(event)) latest_start_ = event;
   const auto has_same_kind = [&](const auto& queued) { return queued.index() == event.index(); };
   const std::size_t count =
       std::count_if(queued_events_.begin(), queued_events_.end(), has_same_kind);
@@ -48,7 +49,8 @@ std::optional<AgentRequest> AgentLink::exchange_messages(bool is_readable) {
   if (!socket_.is_valid()) {
     if (socket_path_.empty() || get_current_time() < next_connect_time_) return std::nullopt;
     next_connect_time_ = get_current_time() + kReconnectInterval;
-    auto socket = connect_local_socket(socket_path_);
+    auto socket =
+        is_released_ ? connect_autobound_socket(socket_path_) : connect_local_socket(socket_path_);
     if (socket && !LocalPeerInspector().is_isolated_service(socket->get()))
       socket_ = std::move(*socket);
     return std::nullopt;
@@ -64,6 +66,9 @@ std::optional<AgentRequest> AgentLink::exchange_messages(bool is_readable) {
     is_accepted_ = true;
     std::erase_if(queued_events_, is_state_event);
     if (latest_state_) queued_events_.push_front(*latest_state_);
+    // A draining worker needs execution filters, which an agent sends only for a known build.
+    if (is_released_ && latest_start_ && std::holds_alternative<ServiceStop>(latest_state_.value()))
+      queued_events_.push_front(*latest_start_);
   }
   return std::move(*request);
 }

@@ -24,6 +24,8 @@ class AgentLink {
 
   void report_event(ServiceEvent event);
   void report_stop(std::string reason);
+  // The proxy has ended. Later connections are autobound, so that the agent prefers a successor.
+  void mark_released() { is_released_ = true; }
   // Makes the next loss of the connection final.
   void disable_reconnection() { socket_path_.clear(); }
   // Reconnects, sends queued events and, if is_readable, returns the agent's request.
@@ -42,9 +44,11 @@ class AgentLink {
   FileDescriptor socket_;
   Path socket_path_;
   bool is_accepted_ = false;
+  bool is_released_ = false;
   TimePoint next_connect_time_;
   std::deque<ServiceEvent> queued_events_;
   std::optional<ServiceEvent> latest_state_;
+  std::optional<ServiceEvent> latest_start_;
 };
 
 }  // namespace tocsin

@@ -9,9 +9,9 @@
 #include "platform/child_process.h"
 #include "platform/clock.h"
 #include "platform/linux/confinement/namespaces.h"
+#include "platform/linux/network/local_socket.h"
 #include "platform/linux/network/replica_network.h"
 #include "platform/linux/process/process_control.h"
-#include "platform/local_socket.h"
 #include "platform/random.h"
 #include "sandbox/linux/confinement/descriptor_message.h"
 #include "sandbox/linux/confinement/replica_root.h"
@@ -184,17 +184,30 @@ class Client final : public ServiceMonitor {
     process_.reset();
   }
 
+  [[nodiscard]] bool has_released_supervisor() {
+    return channel_.is_open() &&
+           (has_bound_peer(channel_.native_handle()) ||
+            (proxy_id_ != 0 && find_proxy_id(channel_.native_handle()) != proxy_id_));
+  }
+
+  // Without Tocsin, a remaining process's listener would make the next instance's bind fail.
+  [[nodiscard]] bool must_wait_for_listener() {
+    if (!may_be_listening_ || !has_released_supervisor()) return false;
+    if (!listener_deadline_) listener_deadline_ = get_current_time() + settings_.stop_timeout;
+    return get_current_time() < *listener_deadline_;
+  }
+
   void accept_supervisor() {
     // The previous supervisor has gone, and its last events are still unread.
     pollfd hangup{channel_.native_handle(), 0, 0};
-    if (poll_descriptors({&hangup, 1}, Duration::zero()))
+    if (poll_descriptors({&hangup, 1}, Duration::zero()) || must_wait_for_listener())
       return call_after_delay(&Client::accept_supervisor);
     FileDescriptor socket = accept_pending_connection(listener_.native_handle());
     if (!socket.is_valid()) return call_after_delay(&Client::accept_supervisor);
     call_when_readable(listener_, &Client::accept_supervisor);
     Result<> accepted = authenticate_supervisor(socket.get(), service_user_id_);
-    if (accepted && channel_.is_open() && proxy_id_ != 0 &&
-        find_proxy_id(channel_.native_handle()) != proxy_id_) {
+    const bool is_released = accepted && has_bound_peer(socket.get());
+    if (accepted && !is_released && has_released_supervisor()) {
       const std::weak_ptr lifetime = lifetime_;
       handle_loss(Error{"its unit has started again"});
       if (lifetime.expired()) return;
@@ -202,7 +215,7 @@ class Client final : public ServiceMonitor {
     if (accepted && channel_.is_open()) accepted = make_error("another supervisor is connected");
     if (accepted) return open_channel(std::move(socket));
     std::ignore = send_agent_request(socket.get(), SupervisorRefusal{accepted.error().message});
-    if (get_current_time() < next_warning_time_) return;
+    if (is_released || get_current_time() < next_warning_time_) return;
     next_warning_time_ = get_current_time() + kMinWarningInterval;
     spdlog::warn("service={}: refused a supervisor: {}", settings_.name, accepted.error().message);
   }
@@ -213,6 +226,8 @@ class Client final : public ServiceMonitor {
     // If the supervisor has already gone, receive_event reports it.
     std::ignore = send_agent_request(socket.get(), settings_);
     proxy_id_ = find_proxy_id(socket.get());
+    may_be_listening_ = true;
+    listener_deadline_.reset();
     channel_.assign(socket.release());
     channel_.non_blocking(true);
     call_when_readable(channel_, &Client::receive_event);
@@ -266,9 +281,13 @@ class Client final : public ServiceMonitor {
     }
     Result<ServiceEvent> event = receive_service_event(channel_.native_handle());
     if (!event) return handle_loss(event.error());
-    if (const auto* stop = std::get_if<ServiceStop>(&*event)) stop_reason_ = stop->reason + "; ";
+    if (const auto* stop = std::get_if<ServiceStop>(&*event)) {
+      stop_reason_ = stop->reason + "; ";
+      may_be_listening_ = stop->is_partial;
+    }
     if (auto* service = std::get_if<RunningService>(&*event)) {
       stop_reason_.clear();
+      may_be_listening_ = true;
       service->replica_spec =
           remove_private_directories(service->replica_spec, settings_.private_paths);
       if (!std::exchange(accepts_filter_updates_, service->accepts_filter_updates).has_value())
@@ -332,6 +351,8 @@ class Client final : public ServiceMonitor {
   std::optional<std::uint32_t> service_user_id_;
   int proxy_id_ = 0;         // A supervisor that has outlived its proxy yields to the next one.
   std::string stop_reason_;  // `tocsin exec` exits just after it has reported one.
+  bool may_be_listening_ = false;
+  std::optional<TimePoint> listener_deadline_;  // Set once a successor waits.
   TimePoint next_warning_time_;
 };
 

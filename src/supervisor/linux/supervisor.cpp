@@ -241,7 +241,7 @@ class Supervisor {
     is_stopping_ = true;
     is_restarting_ = false;
     kill_time_.reset();
-    link_.disable_reconnection();
+    link_.mark_released();
     port_reservations_ = {};
     if (run_) run_->get_processes().release_processes();
   }
@@ -372,6 +372,7 @@ class Supervisor {
   // A running service is not given up because of an agent's new configuration.
   void handle_request(const SupervisorRefusal& refusal) {
     if (!settings_) result_ = make_error("the agent refused this supervisor: {}", refusal.reason);
+    if (is_released_) link_.disable_reconnection();
   }
 
   void handle_request(RestartRequest request) {
