@@ -116,8 +116,10 @@ def test_crash_during_the_stop_command_is_final(host):
 
 def test_announced_process_succeeds_a_terminated_main_process(host):
     main_pid = adopt_store(host, HANDOVER_SOURCE, "Type=notify\nKillMode=mixed")
-    host.run_shell(f"kill -HUP {main_pid}")
-    wait_until(lambda: send_request(host, "ping") not in ("", main_pid))
+    # The end of each process races with its announcement.
+    for _ in range(60):
+        host.run_shell(f"kill -HUP {main_pid}")
+        (main_pid,) = wait_until(lambda: {send_request(host, "ping")} - {"", main_pid})
     host.run_shell("systemctl stop store")
     assert read_state_file(host) == "parcel"
 

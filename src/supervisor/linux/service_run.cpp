@@ -98,11 +98,13 @@ std::unique_ptr<IdleInitProcess> ServiceRun::release_init_process() {
       LaunchedService{init_process_id_, std::move(error_socket_)});
 }
 
-void ServiceRun::process_events() {
+void ServiceRun::process_events(const std::function<void()>& before_main_end) {
   has_pending_events_ = true;
   for (int count = 0; count < kMaxEventBatchCount && has_pending_events_ && !end_; ++count) {
     const auto event = poll_task_event(0);
     has_pending_events_ = event.has_value();
+    if (event && event->is_termination() && event->task_id == processes_.get_main_id())
+      before_main_end();
     if (event) handle_event(*event);
     if (const auto deferred = filters_.take_deferred_event()) handle_service_event(*deferred);
   }

@@ -54,8 +54,9 @@ class ServiceRun {
   // Kills and reaps every process of the service.
   ~ServiceRun();
 
-  // Handles pending task events and timers without blocking.
-  void process_events();
+  // Handles pending task events and timers without blocking. It calls before_main_end before it
+  // handles the end of the main process, which may have announced a successor.
+  void process_events(const std::function<void()>& before_main_end);
   // The longest time that may pass before the next process_events if no SIGCHLD arrives.
   [[nodiscard]] Duration get_poll_timeout() const;
   void apply_settings(const ReplicaSettings& settings);

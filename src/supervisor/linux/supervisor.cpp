@@ -167,7 +167,7 @@ class Supervisor {
     // This precedes the task events: if a stop signal has ended the main process, it was sent to
     // the supervisor first, and has been received by now.
     if (!signals_.has_waiting_signal()) stop_defunct_service();
-    run_->process_events();
+    run_->process_events([this] { relay_notifications(); });
     if (run_->get_processes().has_daemonised() && !is_spawned() &&
         !std::exchange(has_notified_readiness_, true)) {
       relay_notifications();
