@@ -8,4 +8,4 @@
   an execution filter, so [the overload of the verifier](bug-uncovered-bug-overloads-verifier.md) is likely. A
   regression between the two commits is not excluded.
 - **Fix:** None yet.
-- **Test:** That command. It was run once.
+- **Test:** That command. It passed at a56dd58, as did seed 9303, which does not show a fix.
