@@ -81,7 +81,8 @@ class HostEnvironment {
   // host installs them and then calls Node::set_membership.
   virtual void offer_roster(Bytes encoding) = 0;
 
-  // Keeps the witnesses that last gave a quorum across a restart. The encoding checks itself.
+  // Keeps the witnesses that last gave a quorum, or else the first ones, across a restart. The
+  // encoding checks itself.
   virtual void save_committee(ByteView /*encoding*/) {}
   [[nodiscard]] virtual Bytes load_committee() { return {}; }
 

@@ -124,6 +124,22 @@ def test_roster_that_adds_many_absent_hosts_closes_no_host(create_cluster, tmp_p
     cluster.start(cluster.hosts[1:])
 
 
+def test_host_that_gets_a_larger_roster_before_its_first_quorum_can_restart(create_cluster):
+    first, second, third, *_ = cluster = create_cluster(12)
+    for host in (first, second, third):
+        host.add_toy(FREIGHT)
+    rows = read_inventory(cluster)
+    roster_path = cluster.directory / "roster.signed"
+    os.replace(sign_roster(cluster, rows[:3], options=["--allow-removals", 9]), roster_path)
+    first.start()
+    first.wait_for_status(lambda status: status["lease"]["state"] == "no_quorum")
+    first.run("roster", "apply", sign_roster(cluster, rows))
+    cluster.start([second, third])
+    first.wait_until_serving()
+    first.stop(signal.SIGTERM)
+    cluster.start([first])
+
+
 def test_saved_witnesses_do_not_open_a_host_that_starts_alone_with_a_larger_roster(create_cluster):
     pilot, *others = cluster = create_cluster(5)
     for host in cluster:

@@ -47,18 +47,18 @@ Duration compute_opening_check_interval(const WitnessEntry& entry) {
 // The encoding has 8-byte fields: a checksum of the others, the roster's version, quorum,
 // max_hostile_count, min_informed_count, and each witness's ID.
 void WitnessTable::save_committee() {
-  const std::uint64_t version = context_.membership->get_version();
-  if (std::exchange(saved_roster_version_, version) == version) return;
   const CommitteeView& view = committees_.front();
   Bytes fields;
   for (const std::uint64_t field : std::to_array<std::uint64_t>(
-           {version, view.quorum, view.max_hostile_count, view.min_informed_count}))
+           {roster_version_, view.quorum, view.max_hostile_count, view.min_informed_count}))
     append_big_endian(fields, field);
   for (const WitnessEntry& entry : entries_) {
     if ((entry.committee_mask & kCurrentMask) != 0) append_big_endian(fields, entry.host_id);
   }
+  const std::uint64_t checksum = compute_key(fields);
+  if (std::exchange(saved_checksum_, checksum) == checksum) return;
   Bytes encoding;
-  append_big_endian(encoding, compute_key(fields));
+  append_big_endian(encoding, checksum);
   context_.host.save_committee(encoding + fields);
 }
 
@@ -72,8 +72,8 @@ void WitnessTable::restore_committee() {
   if (fields.size() <= kHeaderFieldCount || fields.size() > kHeaderFieldCount + kMaxWitnessCount ||
       fields[0] != compute_key(ByteView(encoding).substr(kFieldBytes)))
     return;
-  saved_roster_version_ = fields[1];
-  if (saved_roster_version_ >= context_.membership->get_version()) return;
+  saved_checksum_ = fields[0];
+  if (fields[1] >= context_.membership->get_version()) return;
   for (const HostId host_id : std::span(fields).subspan(kHeaderFieldCount))
     entries_.push_back({.host_id = host_id, .committee_mask = kCurrentMask});
   committees_ = {{kCurrentMask, entries_.size(), fields[2], fields[3], fields[4], true}};
@@ -81,11 +81,13 @@ void WitnessTable::restore_committee() {
 
 void WitnessTable::set_committee(const Committee& committee) {
   const Membership& membership = *context_.membership;
+  // A first quorum may be newer than the last tick.
+  if (roster_version_ != 0) update_quorum_state();
   // Of two earlier committees, the one that supports the lease is kept.
   CommitteeView kept;
   if (!committees_.empty()) kept = committees_.back();
   if (std::exchange(has_had_quorum_, false) &&
-      compute_deadline(committees_.front()) >= compute_deadline(kept))
+      compute_deadline(committees_.front()) >= compute_deadline(get_committees().back()))
     kept = committees_.front();
   for (WitnessEntry& entry : entries_) {
     const auto host = membership.find_host(entry.host_id);
@@ -106,10 +108,12 @@ void WitnessTable::set_committee(const Committee& committee) {
     handover_start_time_ = no_quorum_time_ = context_.current_time;
   }
   index_entries();
+  roster_version_ = membership.get_version();
+  // A host's first committee is kept even without a quorum, so it is also saved without one.
+  if (!saved_checksum_) save_committee();
 }
 
-bool WitnessTable::advance_handover() {
-  if (has_had_quorum_ && handover_end_time_ == kNever) return false;
+void WitnessTable::update_quorum_state() {
   const TimePoint current_time = context_.current_time;
   if (compute_deadline(committees_.front()) < current_time + kUrgentRemainder) {
     no_quorum_time_ = current_time;
@@ -117,6 +121,12 @@ bool WitnessTable::advance_handover() {
     save_committee();
     if (committees_.size() > 1) handover_end_time_ = current_time + kHandoverDuration;
   }
+}
+
+bool WitnessTable::advance_handover() {
+  if (has_had_quorum_ && handover_end_time_ == kNever) return false;
+  update_quorum_state();
+  const TimePoint current_time = context_.current_time;
   if (current_time >= std::min(no_quorum_time_ + kHandoverConfirmation, handover_end_time_)) {
     committees_.resize(1);
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -114,6 +115,8 @@ class WitnessTable {
  private:
   [[nodiscard]] bool awaits_opening(const WitnessEntry& entry) const;
   [[nodiscard]] bool needs_attestation(const WitnessEntry& entry) const;
+  // Records whether the current committee gives a quorum, and saves it at its first one.
+  void update_quorum_state();
   void save_committee();
   // Removes entries without a committee, and restores the order by tag.
   void index_entries();
@@ -127,7 +130,9 @@ class WitnessTable {
   std::vector<CommitteeView> committees_;
   RateLimiter wasted_hash_limiter_;  // For all but Source::Polled.
   bool has_had_quorum_ = false;      // Of the current committee.
-  std::uint64_t saved_roster_version_ = 0;
+  // Of the current committee. It is 0 until the first set_committee.
+  std::uint64_t roster_version_ = 0;
+  std::optional<std::uint64_t> saved_checksum_;
   TimePoint handover_start_time_ = kNever;
   TimePoint handover_end_time_ = kNever;  // Set by the current committee's first quorum.
   TimePoint no_quorum_time_;  // When the current committee last lacked a quorum in the handover.

@@ -1,0 +1,102 @@
+// Which committee a host keeps, in memory and on disk, if the roster changes between two ticks.
+
+#include "tests/sim/fleet_fixture.h"
+
+namespace tocsin::sim {
+namespace {
+
+// The first roster counts the hosts 0 to 2.
+class Handover : public FleetFixture {
+ protected:
+  static constexpr HostIndex kHostCount = 20;
+
+  void SetUp() override {
+    std::vector<HostSpec> hosts(3);
+    hosts.resize(kHostCount, {.is_counted = false});
+    create_fleet(hosts);
+    start_agents({0, 1});
+  }
+
+  void start_agents(std::initializer_list<HostIndex> hosts) {
+    for (const HostIndex host : hosts) get_host(host).start_agent();
+    fleet_->run_for(15s);
+    ASSERT_TRUE(wait_until_serving(1s));
+  }
+
+  void start_agent_and_wait_until_serving(HostIndex host) {
+    get_host(host).start_agent();
+    fleet_->run_for(1us);
+    ASSERT_TRUE(fleet_->run_until_all(&SimulatedHost::is_serving, 10s, 100us));
+  }
+
+  void restart_agent(HostIndex host) {
+    get_host(host).kill_agent();
+    start_agent_and_wait_until_serving(host);
+  }
+
+  // Gives every host a roster that counts the hosts from `first_index` to before `end_index`.
+  void install_roster(HostIndex first_index, HostIndex end_index) {
+    std::vector<overlay::Member> members;
+    for (HostIndex host = 0; host < kHostCount; ++host) {
+      members.push_back(fleet_->get_world().get_membership()->get_member(host));
+      members.back().is_counted = host >= first_index && host < end_index;
+    }
+    const Bytes roster = fleet_->sign_roster(members);
+    for (SimulatedHost& host : fleet_->get_hosts()) host.install_roster(roster);
+  }
+};
+
+TEST_P(Handover, committee_is_saved_if_the_roster_changes_at_the_first_opening) {
+  start_agent_and_wait_until_serving(2);
+  install_roster(0, kHostCount);
+  fleet_->run_for(15s);
+  restart_agent(2);
+}
+
+TEST_P(Handover, committee_is_saved_if_the_roster_changes_before_the_first_quorum) {
+  get_host(2).start_agent();
+  fleet_->run_for(1us);
+  install_roster(0, kHostCount);
+  ASSERT_TRUE(wait_until_serving(10s));
+  fleet_->run_for(15s);
+  restart_agent(2);
+}
+
+TEST_P(Handover, committee_is_saved_if_the_agent_stops_at_the_first_opening) {
+  start_agent_and_wait_until_serving(2);
+  get_host(2).kill_agent();
+  install_roster(0, kHostCount);
+  fleet_->run_for(15s);
+  start_agent_and_wait_until_serving(2);
+}
+
+TEST_P(Handover, committee_that_has_just_opened_the_gate_replaces_the_saved_one) {
+  start_agents({2, 3, 4, 5});
+  get_host(2).kill_agent();
+  install_roster(3, 6);
+  fleet_->run_for(15s);
+  start_agent_and_wait_until_serving(2);
+  for (const HostIndex host : {0, 1}) get_host(host).kill_agent();
+  install_roster(0, kHostCount);
+  fleet_->run_for(15s);
+  EXPECT_EQ(fleet_->sum_counter(&Counters::lease_lapse_count), 0);
+  restart_agent(2);
+}
+
+TEST_P(Handover, saved_committee_that_does_not_count_is_not_kept) {
+  install_roster(0, 1);
+  start_agents({3, 4, 5});
+  get_host(0).kill_agent();
+  install_roster(3, 6);
+  fleet_->run_for(15s);
+  start_agent_and_wait_until_serving(0);
+  fleet_->run_for(2s);
+  install_roster(0, kHostCount);
+  fleet_->run_for(15s);
+  EXPECT_EQ(get_host(0).get_status().counters.lease_lapse_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, Handover, list_seeds());
+
+}  // namespace
+}  // namespace tocsin::sim
