@@ -56,8 +56,10 @@ struct Analysis {
 };
 
 // Crashes for which no native run has shown a violation, while their most likely sessions are
-// traced.
+// traced, and then until the violations of those sessions have been analysed.
 struct TracedCrash {
+  std::uint64_t initial_detection_count = 0;
+  std::vector<Bug> verified_bugs;
   std::size_t crash_count = 0;
   bool is_reproduced = false;
   std::size_t pending_trace_count = 0;
@@ -277,6 +279,7 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
       if (!result.error.empty()) schedule_retry(analysis, result.error);
       handler(analysis, result);
       report_result(analysis, std::move(result));
+      resolve_crashes();
     };
     auto handle_filter = [this](Filter filter) {
       --pending_filter_count_;
@@ -478,30 +481,51 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
   // crash.
   void trace_crash(const SessionSearch& search) {
     const bool is_tracing = traced_crash_.has_value();
-    if (!is_tracing) traced_crash_.emplace();
+    if (!is_tracing) traced_crash_.emplace().initial_detection_count = counters_.detection_count;
     traced_crash_->crash_count += search.get_events().crash_count;
     traced_crash_->is_reproduced = search.has_reproduced_crash();
     if (is_tracing) return;
     traced_crash_->pending_trace_count = search.get_leading_sessions().size();
-    if (traced_crash_->pending_trace_count == 0) return report_unexplained_crash();
+    if (traced_crash_->pending_trace_count == 0) return finish_traces();
     for (const auto& session : search.get_leading_sessions()) {
       classify_session(JobKind::Shadow, DetectionSource::CrashMonitor, *session,
                        [this](const SessionResult& result) {
                          if (result.check.verdict == Verdict::Verified)
-                           traced_crash_->crash_count = 0;
-                         if (--traced_crash_->pending_trace_count == 0) report_unexplained_crash();
+                           traced_crash_->verified_bugs.push_back(result.check.bug);
+                         if (--traced_crash_->pending_trace_count == 0) finish_traces();
                        });
     }
   }
 
-  void report_unexplained_crash() {
-    const TracedCrash crash = *std::exchange(traced_crash_, std::nullopt);
-    if (crash.crash_count == 0) return;
+  void finish_traces() {
+    unresolved_crashes_.push_back(*std::exchange(traced_crash_, std::nullopt));
+    resolve_crashes();
+  }
+
+  // A violation explains a crash only if it is a known bug or has led to an alert.
+  void resolve_crashes() {
+    for (TracedCrash& crash : std::exchange(unresolved_crashes_, {})) {
+      const auto has_alert = [&](const Bug& bug) {
+        return counters_.detection_count > crash.initial_detection_count || pool_.is_known_bug(bug);
+      };
+      if (is_stopped_ || std::ranges::any_of(crash.verified_bugs, has_alert)) continue;
+      if (std::ranges::find_first_of(crash.verified_bugs, bugs_in_analysis_) ==
+          crash.verified_bugs.end()) {
+        report_unexplained_crash(crash);
+      } else {
+        unresolved_crashes_.push_back(std::move(crash));
+      }
+    }
+  }
+
+  void report_unexplained_crash(const TracedCrash& crash) {
     counters_.unexplained_crash_count += crash.crash_count;
-    const std::string reason =
-        crash.is_reproduced
-            ? "a recent session crashes a replica too, but commits no provable violation"
-            : "no recent session crashes a replica";
+    std::string reason = "no recent session crashes a replica";
+    if (!crash.verified_bugs.empty()) {
+      reason = "a recent session commits a violation in a replica, but its analysis gave no alert";
+    } else if (crash.is_reproduced) {
+      reason = "a recent session crashes a replica too, but commits no provable violation";
+    }
     if (handlers_.on_unexplained_crash && !is_stopped_) handlers_.on_unexplained_crash(reason);
   }
 
@@ -523,7 +547,8 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
   TimePoint search_start_time_;
   TimePoint last_violation_time_ = TimePoint::min();
   std::optional<TracedCrash> traced_crash_;
-  Bytes last_target_bytes_;  // Of the latest crash that had a target.
+  std::vector<TracedCrash> unresolved_crashes_;  // Each has a bug in bugs_in_analysis_.
+  Bytes last_target_bytes_;                      // Of the latest crash that had a target.
   DesignedCalls designed_calls_;
   ExecutedPrograms executed_programs_;
   std::vector<Bug> bugs_in_analysis_;

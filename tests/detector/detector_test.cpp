@@ -228,6 +228,29 @@ TEST(CrashMonitor, retries_inconclusive_analysis_after_session_leaves_log) {
   fixture.wait_for_detections(1);
 }
 
+TEST(CrashMonitor, reports_crash_whose_verified_session_gives_no_alert) {
+  DetectorFixture fixture("spoolerd");
+  // The live service has refused the injection, which a replica commits.
+  const Bytes request = "PRINT a';toy_marker '\n";
+  fixture.log_session({request});
+  fixture.last_session->replies.add_input(request.size());
+  fixture.last_session->replies.add_output("DENIED by the access list\n");
+  fixture.last_session->is_answered = true;
+  fixture.analyse_crash();
+  EXPECT_EQ(fixture.get_counters(JobKind::Analysis).job_count, 2);
+  EXPECT_TRUE(fixture.detections.empty());
+  EXPECT_EQ(fixture.detector.get_counters().unexplained_crash_count, 1);
+}
+
+TEST(CrashMonitor, does_not_report_crash_whose_trace_gives_an_alert) {
+  DetectorFixture fixture;
+  fixture.log_benign_sessions(2);
+  fixture.log_session(freight::build_label_trigger(freight::kMarkerAddress));
+  fixture.analyse_crash();
+  EXPECT_EQ(fixture.detections.size(), 1);
+  EXPECT_EQ(fixture.detector.get_counters().unexplained_crash_count, 0);
+}
+
 TEST(KnownBug, is_reported_for_forwarded_sessions_only) {
   DetectorFixture fixture;
   ASSERT_TRUE(has_verdict(fixture.check_alert(make_label_alert()), Verdict::Verified));
