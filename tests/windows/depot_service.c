@@ -1,6 +1,7 @@
-// depot-service PORT [queue | sleep | tcp PORT | udp PORT | back-end PORT | tls CERTIFICATE KEY]:
+// depot-service PORT [WAIT | tcp PORT | udp PORT | back-end PORT | tls CERTIFICATE KEY]:
 // a line service with one planted overflow, which the command R reaches. The mode puts the overflow
-// in a worker that polls its queue, or behind a second port, a back end or TLS.
+// in a worker that polls its queue, or behind a second port, a back end or TLS. WAIT is how that
+// worker waits: queue, sleep, timer, select or poll.
 #include <openssl/ssl.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -19,6 +20,11 @@ static volatile size_t job_length;
 
 static BOOL is_mode(const char* name) { return strcmp(mode, name) == 0; }
 
+static BOOL has_polling_worker(void) {
+  return is_mode("queue") || is_mode("sleep") || is_mode("timer") || is_mode("select") ||
+         is_mode("poll");
+}
+
 OWN_FRAME static void use_buffer(char* buffer) { (void)buffer; }
 
 OWN_FRAME static void overwrite_return_address(const char* data, size_t length) {
@@ -28,7 +34,15 @@ OWN_FRAME static void overwrite_return_address(const char* data, size_t length) 
 }
 
 static DWORD WINAPI poll_queue(void* event) {
+  const HANDLE timer = CreateWaitableTimerA(NULL, FALSE, NULL);
+  if (is_mode("timer"))
+    SetWaitableTimer(timer, &(LARGE_INTEGER){.QuadPart = -1}, POLL_INTERVAL_MS, NULL, NULL, FALSE);
+  const SOCKET idle_socket = socket(AF_INET, SOCK_DGRAM, 0);
   for (;;) {
+    if (is_mode("timer")) WaitForSingleObject(timer, INFINITE);
+    if (is_mode("select"))
+      select(0, &(fd_set){1, {idle_socket}}, NULL, NULL, &(TIMEVAL){0, POLL_INTERVAL_MS * 1000});
+    if (is_mode("poll")) WSAPoll(&(WSAPOLLFD){idle_socket, POLLRDNORM, 0}, 1, POLL_INTERVAL_MS);
     if (is_mode("sleep")) Sleep(POLL_INTERVAL_MS);
     if (is_mode("queue")) WaitForSingleObject(event, POLL_INTERVAL_MS);
     if (job_length == 0) continue;
@@ -57,7 +71,7 @@ OWN_FRAME static long run_request(const char* request, int length, int port) {
   if (*request != 'R' && *request != 'V') return request_count;
   if ((is_mode("tcp") || is_mode("udp")) && port != second_port) return -1;
   if (is_mode("back-end") && !is_accepted_by_back_end(request, length)) return -1;
-  if (is_mode("queue") || is_mode("sleep")) {
+  if (has_polling_worker()) {
     memcpy(job, request + 1, length - 2);
     job_length = length - 2;
   } else {
@@ -154,8 +168,7 @@ int main(int argument_count, char** arguments) {
         SSL_CTX_use_PrivateKey_file(tls_context, get_utf8_argument(4), SSL_FILETYPE_PEM) != 1)
       return 3;
   }
-  if (is_mode("queue") || is_mode("sleep"))
-    start_thread(poll_queue, CreateEventA(NULL, FALSE, FALSE, NULL));
+  if (has_polling_worker()) start_thread(poll_queue, CreateEventA(NULL, FALSE, FALSE, NULL));
   struct Channel* server = open_port(SOCK_STREAM, atoi(arguments[1]));
   if (is_mode("tcp")) start_thread(accept_clients, open_port(SOCK_STREAM, second_port));
   if (is_mode("udp")) start_thread(serve_datagrams, open_port(SOCK_DGRAM, second_port));

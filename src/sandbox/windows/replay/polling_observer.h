@@ -20,11 +20,20 @@ class PollingObserver {
   [[nodiscard]] Duration finish_observation();
 
  private:
-  void record_wait(const StoppedThread& thread, std::uint64_t timeout_address);
+  void add_hook(const LoadedModule& module, std::string_view name, Breakpoints::Handler handler);
+  void add_wait_hooks(const LoadedModule& module);
+  void add_timer_hooks(const LoadedModule& module);
+  void add_socket_hooks(const LoadedModule& module);
+  [[nodiscard]] std::uint64_t read_fifth_argument(const CONTEXT& registers) const;
+  // Returns zero unless the NT timeout is relative and at most kMaxInterval.
+  [[nodiscard]] Duration read_interval(std::uint64_t timeout_address) const;
 
   const TargetProcess& process_;
   Breakpoints& breakpoints_;
   std::map<DWORD, Duration> intervals_;  // By thread.
+  // The NT wait for a socket or a timer has no timeout of its own.
+  std::map<DWORD, Duration> socket_intervals_;         // By thread.
+  std::map<std::uint64_t, Duration> timer_intervals_;  // By handle.
   std::size_t wait_count_ = 0;
 };
 
