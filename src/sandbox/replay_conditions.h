@@ -31,6 +31,9 @@ struct ReplayConditions {
   // On Linux: a sleep that the replay would skip returns at once. One that recurs too often is
   // periodic, and is skipped without ReplayOutcome::has_skipped_sleep.
   bool ends_long_sleeps = false;
+  // With ends_long_sleeps: each such sleep advances the clocks of its process by its duration,
+  // doubled at each recurrence.
+  bool advances_clocks = false;
   // The client's address is kRemoteClientAddress instead of 127.0.0.1.
   bool is_client_remote = false;
   // A task that has changed from root to another user cannot open files that this user cannot.

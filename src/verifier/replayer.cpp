@@ -69,10 +69,20 @@ Result<bool> Replayer::may_sleep_hide_violation(const Observation& observation) 
       later, replay_script(observation.script,
                            {.inspects_heap = true, .conditions = {.ends_long_sleeps = true}}));
   const bool is_unanswered = outcome.replies.empty() || outcome.replies.back().empty();
-  return later.end != ReplayEnd::Completed || later.has_skipped_sleep || !shows_nothing(later) ||
-         (is_unanswered && later.has_nonperiodic_sleep) ||
-         find_native_candidates(later, observation.input, call_policy_).size() >
-             find_native_candidates(outcome, observation.input, call_policy_).size();
+  const auto has_new_candidate = [&](const ReplayOutcome& other) {
+    return find_native_candidates(other, observation.input, call_policy_).size() >
+           find_native_candidates(outcome, observation.input, call_policy_).size();
+  };
+  if (later.end != ReplayEnd::Completed || later.has_skipped_sleep || !shows_nothing(later) ||
+      (is_unanswered && later.has_nonperiodic_sleep) || has_new_candidate(later))
+    return true;
+  // The task may wait for a due time. This is a separate run, because a clock that jumps can also
+  // expire the request, or make a watchdog abort, which is no violation.
+  TOCSIN_ASSIGN_OR_RETURN(
+      advanced, replay_script(observation.script,
+                              {.inspects_heap = true,
+                               .conditions = {.ends_long_sleeps = true, .advances_clocks = true}}));
+  return !advanced.damaged_slots.empty() || has_new_candidate(advanced);
 }
 
 Result<Observation> Replayer::observe_script(const ReplayScript& script, bool inspects_heap) {

@@ -1,9 +1,11 @@
 """A long sleep leaves a replay inconclusive only if a violation or the reply follows it."""
 
+import signal
+
 import pytest
 
 from harness.cluster import wait_until
-from tests.system.test_check_accuracy import raise_alert, run_session
+from tests.system.test_check_accuracy import raise_alert, run_session, send_trigger
 from tests.system.test_proofs import TRIGGERS, submit_alert
 from tests.system.test_proofs import data_path, start_hosts, start_toy  # noqa: F401
 
@@ -27,6 +29,31 @@ def test_request_that_starts_a_sleeping_thread_is_served_after_an_alert(start_to
 def test_alert_is_refuted_only_if_no_violation_follows_a_sleep(start_toy, flags, expected):
     (host,) = start_toy("lazy_thread.c", flags)
     assert expected in submit_alert(host, b"REPORT " + TRIGGERS["print_label"])
+
+
+@pytest.mark.parametrize("function", ["read_time", "read_time_of_day", "read_monotonic_time"])
+def test_injection_behind_a_due_time_is_not_refuted(start_toy, function):
+    flags = f"-DSLEEP_COUNT=-1 -DREAD_CLOCK={function} -DLATE_ACTION=print_label"
+    (host,) = start_toy("lazy_thread.c", flags)
+    assert "a limit of the replica" in submit_alert(host, b"REPORT " + TRIGGERS["print_label"])
+
+
+def test_screening_stops_an_injection_behind_a_due_time(start_toy):
+    flags = "-DSLEEP_COUNT=-1 -DREAD_CLOCK=read_time -DLATE_ACTION=print_label -DSKIPS_DATE"
+    settings = {"gate_policy": "screen", "hold_timeout": "10s"}
+    host, *peers = start_toy("lazy_thread.c", flags, host_count=3, **settings)
+    for peer in peers:
+        peer.stop(signal.SIGTERM)
+    host.wait_for_status(lambda status: status["services"][0]["gate"] == "screening")
+    assert run_session(host.port, b"REPORT") == [b"OK"]
+    assert send_trigger(host, b"REPORT " + TRIGGERS["print_label"]) != [b"OK"]
+
+
+def test_watchdog_that_aborts_after_a_clock_jump_does_not_fail_a_request(start_toy):
+    flags = "-DSLEEP_COUNT=-1 -DREAD_CLOCK=read_time -DLATE_ACTION=abort_service"
+    (host,) = start_toy("lazy_thread.c", flags)
+    raise_alert(host, TRIGGERS["print_label"])
+    assert run_session(host.port, b"REPORT") == [b"OK"]
 
 
 def test_check_does_not_wait_for_a_periodic_thread(start_toy):

@@ -24,7 +24,7 @@ constexpr std::array kOtherReversibleCommands = {"share", "grow", "fork", "spawn
 void add_memory(ProcessState& state, const std::vector<int>& task_ids) {
   for (const MemoryMapping& mapping : read_memory_mappings(task_ids.front())) {
     Bytes& content = state[fmt::format("{:x}-{:x} {}", mapping.start, mapping.end, mapping.path)];
-    if (!mapping.is_writable) continue;
+    if (!mapping.is_writable && mapping.path != "[vdso]") continue;
     content = read_task_memory(task_ids.front(), mapping.start, mapping.end - mapping.start);
     // The kernel writes the number of the current CPU to each thread's rseq area.
     for (const int task_id : task_ids) {
@@ -96,6 +96,16 @@ TEST(Checkpoint, restores_shared_memory_stacks_children_and_threads) {
     EXPECT_THAT(replay_restorably(service, {command, command}).replies, ElementsAre("1", "2"));
     expect_equal_states(read_next_replica_state(service), initial_state);
   }
+}
+
+TEST(Checkpoint, restores_advanced_clocks) {
+  TracedService service = start_stateful_fixture("tcp");
+  const ProcessState initial_state = read_next_replica_state(service);
+  ReplayOptions options{.skips_long_sleeps = true};
+  options.conditions = {.ends_long_sleeps = true, .advances_clocks = true};
+  EXPECT_THAT(replay_restorably(service, {"sleep", "sleep"}, options).replies,
+              ElementsAre("1", "2"));
+  expect_equal_states(read_next_replica_state(service), initial_state);
 }
 
 TEST(Checkpoint, restores_after_a_crash_an_abort_and_a_hang) {

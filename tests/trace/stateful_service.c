@@ -73,6 +73,7 @@ static void run_reversible_command(const char* command) {
   if (strcmp(command, "spawn") == 0)
     require(!pthread_create(&(pthread_t){0}, NULL, serve_thread_requests, NULL));
   if (strcmp(command, "system") == 0) require(system("true") == 0);
+  if (strcmp(command, "sleep") == 0) sleep(3600);
   if (strcmp(command, "crash") == 0) reservation[1 << 15] = 1;
   if (strcmp(command, "abort") == 0) abort();
   if (strcmp(command, "hang") != 0) return;

@@ -29,6 +29,10 @@ bool ScreeningPipeline::must_classify_programs(const ScreeningJob& job) const {
 // names. So the agent sees new programs too, unless the service keeps running further ones.
 bool ScreeningPipeline::has_failed(const ScreeningJob& job, const RunResult& result) const {
   if (result.outcome() != screening_wire::CLEAN) return true;
+  // Only the agent's replays advance the clock, and so show the programs that follow a due time.
+  if (result.has_pending_sleep() && job.stage != ScreeningStage::Shared &&
+      must_classify_programs(job))
+    return true;
   const bool may_classify =
       context_.filters.has_critical_call() && harmless_program_count_ < kMaxHarmlessProgramCount;
   return (must_classify_programs(job) || may_classify) &&
@@ -267,6 +271,7 @@ void ScreeningPipeline::handle_isolated_failure(ScreeningJob& job, const RunResu
   const screening_wire::Outcome outcome = result.outcome();
   job.bug_id = BugId::from_bytes(result.bug_id()).value_or(BugId());
   job.exec_signatures.assign(result.exec_signatures().begin(), result.exec_signatures().end());
+  if (result.has_pending_sleep() && must_classify_programs(job)) job.has_complete_run = false;
   job.has_failed_at_invented_end =
       job.scope.has_end_of_input && job.input.continuation != Continuation::EndOfStream &&
       (result.is_at_end_of_input() || outcome == screening_wire::CLEAN);

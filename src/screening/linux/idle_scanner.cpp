@@ -130,7 +130,7 @@ void IdleScanner::classify_sleeps() {
         sleep_states_.try_emplace(key, RequestSleep{current_time + limit}).first->second;
     if (wait->timeout >= limit && (!skips_long_sleeps_ || state.skip_count == kMaxSkipCount)) {
       long_sleep_end_times_.emplace(key, current_time + wait->timeout);
-      has_new_long_sleep_ = !skips_long_sleeps_;
+      has_new_long_sleep_ = true;
     } else if (current_time < state.deadline) {
       states.emplace(key, state);
       request_sleeps_.push_back(*wait);

@@ -3,8 +3,6 @@
 #include <dlfcn.h>
 #include <sys/auxv.h>
 
-#include <map>
-
 namespace tocsin {
 namespace {
 
@@ -24,8 +22,13 @@ std::map<std::uint64_t, VdsoFunction> list_vdso_functions() {
 
 }  // namespace
 
-std::optional<VdsoFunction> find_vdso_function(std::uint64_t offset) {
+const std::map<std::uint64_t, VdsoFunction>& get_vdso_functions() {
   static const auto functions = list_vdso_functions();
+  return functions;
+}
+
+std::optional<VdsoFunction> find_vdso_function(std::uint64_t offset) {
+  const auto& functions = get_vdso_functions();
   const auto entry = functions.find(offset);
   return entry == functions.end() ? std::nullopt : std::optional(entry->second);
 }

@@ -10,6 +10,7 @@
 #include <algorithm>
 
 #include "platform/linux/process/process_control.h"
+#include "platform/linux/process/ptrace_injection.h"
 #include "platform/linux/process/ptrace_step.h"
 #include "platform/linux/process/watchpoints.h"
 #include "sandbox/linux/checkpoint/call_injection.h"
@@ -254,9 +255,19 @@ void Checkpoint::note_external_writes() {
   for (auto& [process_id, process] : processes_) process.has_changed_mappings = true;
 }
 
+void Checkpoint::save_code(int task_id, std::uint64_t address, std::size_t length) {
+  const TracedTask& task = tasks_.get_tasks().at(task_id);
+  if (task.vfork_registers) return invalidate();  // The memory belongs to its parent.
+  if (const auto process = processes_.find(task.process_id); process != processes_.end())
+    process->second.original_code.try_emplace(address, read_task_memory(task_id, address, length));
+}
+
 bool Checkpoint::restore_replica() {
   if (!wait_for_stops() || !end_new_threads()) return false;
   for (auto& [process_id, process] : processes_) {
+    for (const auto& [address, code] : std::exchange(process.original_code, {})) {
+      if (!overwrite_task_memory(process_id, address, code)) return false;
+    }
     if (!undo_calls(process_id, process)) return false;
   }
   for (auto& [process_id, process] : processes_) {

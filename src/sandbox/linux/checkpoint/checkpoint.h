@@ -38,6 +38,9 @@ class Checkpoint {
   // Call if another process writes to the replica's memory, which causes no page fault in the
   // replica.
   void note_external_writes();
+  // Call before read-only memory of the task's process is overwritten. Two ranges must be equal or
+  // disjoint.
+  void save_code(int task_id, std::uint64_t address, std::size_t length);
   // Call before any other change that cannot be reversed.
   void invalidate() { processes_.clear(); }
 

@@ -29,6 +29,7 @@ struct ProcessSnapshot {
 
   bool has_changed_mappings = false;
   bool has_changed_signal_actions = false;
+  std::map<std::uint64_t, Bytes> original_code;  // By address; see Checkpoint::save_code.
   std::vector<SystemCall>
       reserving_calls;  // They renew the parts of its reservations that it used.
 };

@@ -10,6 +10,7 @@
 #include "sandbox/linux/replay/assumed_program.h"
 #include "sandbox/linux/replay/input_feeder.h"
 #include "sandbox/linux/replay/violation_monitor.h"
+#include "sandbox/linux/replay/virtual_clock.h"
 #include "sandbox/stall_meter.h"
 
 namespace tocsin {
@@ -26,6 +27,8 @@ constexpr Duration kMemoryCheckCpuInterval = std::chrono::milliseconds(1);
 constexpr Duration kMinTracedScanInterval = std::chrono::microseconds(150);
 // See ReplayConditions::ends_long_sleeps.
 constexpr std::size_t kMaxWakeCount = 16;
+// Keeps a duration that is doubled at each of those from overflowing.
+constexpr Duration kMaxClockStep = std::chrono::hours(24);
 
 class Replay final : public InputSource {
  public:
@@ -267,17 +270,20 @@ class Replay final : public InputSource {
   bool interrupt_sleeps(const std::vector<TimedWait>& sleeps) {
     for (const TimedWait& sleep : sleeps) {
       const int task_id = sleep.key.first;
-      if (wake_counts_[sleep.key] == kMaxWakeCount || !waking_task_ids_.insert(task_id).second)
-        continue;
-      ++wake_counts_[sleep.key];
+      std::size_t& wake_count = wake_counts_[sleep.key];
+      if (wake_count == kMaxWakeCount || clock_steps_.contains(task_id)) continue;
+      clock_steps_[task_id] = std::min(sleep.timeout, kMaxClockStep) * (1 << wake_count++);
       interrupt_task(task_id);
     }
-    return !waking_task_ids_.empty();
+    return !clock_steps_.empty();
   }
 
   // Any stop cancels the interrupt.
   void end_interrupted_sleep(const TaskEvent& event) {
-    if (waking_task_ids_.erase(event.task_id) == 0 || event.is_termination()) return;
+    const auto step = clock_steps_.extract(event.task_id);
+    if (!step || event.is_termination()) return;
+    if (options_.conditions.advances_clocks)
+      advance_process_clocks(sandbox_, event.task_id, step.mapped());
     const auto registers = read_registers(event.task_id);
     if (registers && is_syscall_interrupted(*registers)) skip_syscall(event.task_id, *registers, 0);
   }
@@ -392,7 +398,7 @@ class Replay final : public InputSource {
   TimePoint last_cpu_use_time_{};
   bool has_skipped_sleep_ = false;
   std::map<TimedWait::Key, std::size_t> wake_counts_;
-  std::set<int> waking_task_ids_;
+  std::map<int, Duration> clock_steps_;  // By the ID of a task whose sleep is being interrupted.
   StopHandler* const handler_ = options_.stop_handler;
   Checkpoint* const checkpoint_ = sandbox_.get_checkpoint();
   InputFeeder feeder_;

@@ -1,5 +1,8 @@
-// A request starts a thread that sleeps SLEEP_COUNT times, and then does LATE_ACTION.
+// A request starts a thread that sleeps SLEEP_COUNT times, and then does LATE_ACTION. With
+// READ_CLOCK, it also stops sleeping once that function shows that an hour has passed.
 #include <pthread.h>
+#include <sys/time.h>
+#include <time.h>
 
 #include "../checks/serial_main.h"
 
@@ -9,6 +12,25 @@
 #ifndef LATE_ACTION
 #define LATE_ACTION strlen
 #endif
+#ifndef READ_CLOCK
+#define READ_CLOCK() 0
+#endif
+
+time_t read_time(void) { return time(NULL); }
+
+time_t read_time_of_day(void) {
+  struct timeval value;
+  gettimeofday(&value, NULL);
+  return value.tv_sec;
+}
+
+time_t read_monotonic_time(void) {
+  struct timespec value;
+  clock_gettime(CLOCK_MONOTONIC, &value);
+  return value.tv_sec;
+}
+
+void abort_service(const char* text) { abort(); }
 
 NOINLINE static void print_label(const char* text) {
   char command[600];
@@ -17,7 +39,9 @@ NOINLINE static void print_label(const char* text) {
 }
 
 static void* expire_entries(void* text) {
-  for (unsigned count = 0; count != SLEEP_COUNT; ++count) sleep(SLEEP_SECONDS);
+  const time_t due_time = READ_CLOCK() + 3600;
+  for (unsigned count = 0; count != SLEEP_COUNT && READ_CLOCK() < due_time; ++count)
+    sleep(SLEEP_SECONDS);
   LATE_ACTION(text);
   return NULL;
 }
@@ -26,7 +50,10 @@ NOINLINE static void handle_request(int connection, const char* line, int length
   pthread_t thread;
   if (strncmp(line, "REPORT", 6) != 0) {
     print_label(line);
-  } else if (system("date") >= 0) {
+  } else {
+#ifndef SKIPS_DATE
+    if (system("date") < 0) abort();
+#endif
     pthread_create(&thread, NULL, expire_entries, strdup(line));
 #ifdef PRINTS_REPORT
     print_label(line);
