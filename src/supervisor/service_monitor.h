@@ -56,7 +56,7 @@ class ServiceMonitor {
   // Applies to stops that begin later. The service runs on.
   virtual void set_stop_timeout(Duration timeout) = 0;
   // If is_forced, the service is killed at once, for example because an exploit reached it.
-  // Returns false if no supervisor is connected.
+  // Returns false if no supervisor is connected, or its unit has stopped.
   virtual bool restart_service(bool is_forced) = 0;
   void restart_service() { restart_service(/*is_forced=*/false); }
 

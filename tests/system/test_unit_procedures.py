@@ -259,6 +259,39 @@ def test_restart_waits_only_stop_timeout_for_a_worker_that_holds_the_listener(ho
     wait_until(lambda: send_request(host, "ping") not in ("", main_pid))
 
 
+def test_start_after_sigkill_waits_for_a_worker_that_holds_the_listener(host):
+    adopt_store(host, LOCKING_SOURCE, "KillMode=process")
+    host.run_shell("rm /var/lib/store/loaded; systemctl kill --kill-whom=main -s KILL store")
+    assert wait_until(lambda: read_state_file(host, "loaded")) == "parcel"
+
+
+def test_start_waits_for_the_listener_of_a_supervisor_that_has_not_reconnected(host):
+    host.write_file("/opt/stop.sh", WAITING_STOP_SCRIPT)
+    source = LOCKING_SOURCE.replace(
+        "save_and_exit(3)", 'while not os.path.exists("resume"): time.sleep(0.1)\nsave_and_exit(3)'
+    )
+    host.write_file("/var/lib/store/resume", "")
+    main_pid = adopt_store(host, source, "KillMode=process\nExecStop=sh /opt/stop.sh")
+    supervisor_pid = host.run_shell(f"grep TracerPid /proc/{main_pid}/status").stdout.split()[1]
+    host.run_shell("cd /var/lib/store; rm resume loaded")
+    host.run_shell(f"systemctl stop tocsin; systemctl stop store; kill -STOP {supervisor_pid}")
+    host.run_shell("systemctl start store")
+    wait_until(lambda: "store.sock" in host.run_shell("ss -Hx state established").stdout)
+    host.run_shell(f"kill -CONT {supervisor_pid}; touch /var/lib/store/resume")
+    assert wait_until(lambda: read_state_file(host, "loaded")) == "parcel"
+
+
+@pytest.mark.parametrize("options", [[], ["--force"]], ids=["plain", "forced"])
+def test_service_restart_fails_for_a_stopped_unit_with_a_leftover_worker(host, options):
+    adopt_store(host, GATED_DRAINING_SOURCE, "KillMode=process")
+    host.run_shell("setsid bash /opt/request.sh hold >/run/client.log 2>&1 &")
+    wait_until(lambda: read_state_file(host, "held"))
+    host.run_shell("systemctl stop store")
+    assert host.run("service", "restart", *options, "store", check=False).returncode != 0
+    host.run_shell("touch /var/lib/store/resume")
+    assert wait_until(lambda: read_state_file(host)) == "parcel"
+
+
 def kill_agent_during_drain(host):
     host.run_shell("setsid bash /opt/request.sh hold >/run/client.log 2>&1 &")
     wait_until(lambda: read_state_file(host, "held"))
@@ -285,13 +318,12 @@ def test_unit_starts_after_the_supervisor_of_a_leftover_worker_has_reconnected(h
     kill_agent_during_drain(host)
     host.run_shell("systemctl restart tocsin")
     wait_until(lambda: host.get_service_status().get("build_id"))
-    host.run_shell("systemctl start store")
+    host.run_shell("echo '# Another build.' >>/opt/server.py; systemctl start store")
     wait_until(lambda: send_request(host, "ping") not in ("", main_pid))
-    # The old worker gets no more execution filters, so its connection must end.
+    # A worker of the old build gets no more execution filters, so its connection must end.
     wait_until(lambda: not host.run_shell("ss -Ht state established dport = 7000").stdout)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="see Known issues in README.md")
 def test_restart_keeps_the_connection_of_a_draining_worker(host):
     source = GATED_DRAINING_SOURCE.replace('write_text("yes")', "write_text(str(os.getpid()))")
     main_pid = adopt_store(host, source, "KillMode=process")

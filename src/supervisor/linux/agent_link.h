@@ -26,8 +26,11 @@ class AgentLink {
   void report_stop(std::string reason);
   // The proxy has ended. Later connections are autobound, so that the agent prefers a successor.
   void mark_released() { is_released_ = true; }
-  // Makes the next loss of the connection final.
-  void disable_reconnection() { socket_path_.clear(); }
+  // Afterwards is_lost is true.
+  void close_permanently() {
+    socket_path_.clear();
+    close_connection();
+  }
   // Reconnects, sends queued events and, if is_readable, returns the agent's request.
   [[nodiscard]] std::optional<AgentRequest> exchange_messages(bool is_readable);
 

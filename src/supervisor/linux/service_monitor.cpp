@@ -5,6 +5,7 @@
 #include <asio/io_context.hpp>
 #include <asio/posix/stream_descriptor.hpp>
 #include <asio/steady_timer.hpp>
+#include <list>
 
 #include "platform/child_process.h"
 #include "platform/clock.h"
@@ -33,6 +34,9 @@ constexpr Duration kMinWarningInterval = 10s;
 constexpr Duration kExitTimeout = 30s;
 constexpr Duration kPredecessorPollInterval = 10ms;
 constexpr Duration kMessagePollInterval = 2ms;
+// Bounds the time for which the supervisor of an earlier run can delay the current one.
+constexpr Duration kConfirmationTimeout = 5s;
+constexpr std::size_t kMaxReleasedClientCount = 64;
 
 // Workers mount these directories with the agent's permissions, which the supervisor's user may
 // lack.
@@ -72,14 +76,16 @@ class StoppingSupervisor : public std::enable_shared_from_this<StoppingSuperviso
 class Client final : public ServiceMonitor {
  public:
   Client(asio::io_context& io_context, SupervisorSettings settings, Handlers handlers)
-      : settings_(std::move(settings)),
+      : io_context_(io_context),
+        settings_(std::move(settings)),
         handlers_(std::make_shared<const Handlers>(std::move(handlers))),
         listener_(io_context),
         channel_(io_context),
         retry_timer_(io_context),
         update_timer_(io_context),
         message_timer_(io_context),
-        predecessor_timer_(io_context) {}
+        predecessor_timer_(io_context),
+        confirmation_timer_(io_context) {}
 
   ~Client() override { release_supervisor(); }
 
@@ -94,17 +100,21 @@ class Client final : public ServiceMonitor {
   }
 
   bool restart_service(bool is_forced) override {
-    return channel_.is_open() &&
+    return channel_.is_open() && !has_released_supervisor() &&
            send_agent_request(channel_.native_handle(), RestartRequest{is_forced});
   }
 
   void set_execution_filters(const ExecutionFilterSet& filters) override {
-    if (filter_update_ && filter_update_->filters == filters) return;
+    if (is_refused_ || (filter_update_ && filter_update_->filters == filters)) return;
+    for (const auto& client : released_clients_) client->set_execution_filters(filters);
     filter_update_ = {.filters = filters};
     send_filter_update();
   }
 
   void add_execution_filter(const BugId& bug_id, const ExecutionFilter& filter) override {
+    if (is_refused_) return;
+    for (const auto& client : released_clients_) client->add_execution_filter(bug_id, filter);
+    start_confirmation_timer();
     if (!filter_update_) filter_update_.emplace();
     filter_update_->filters.filters[bug_id] = filter;
     filter_update_->update_id = generate_random_uint64();
@@ -117,7 +127,16 @@ class Client final : public ServiceMonitor {
   }
 
   [[nodiscard]] const std::map<BugId, std::string>* get_filter_failures() const override {
-    return filter_report_ ? &filter_report_->failures : nullptr;
+    if (!filter_report_) return nullptr;
+    if (released_clients_.empty()) return &filter_report_->failures;
+    merged_failures_ = filter_report_->failures;
+    for (const auto& client : released_clients_) {
+      if (client->is_refused_) continue;
+      const auto* failures = client->get_filter_failures();
+      if (failures == nullptr) return nullptr;
+      merged_failures_.insert(failures->begin(), failures->end());
+    }
+    return &merged_failures_;
   }
 
   Result<> spawn_supervisor() {
@@ -190,17 +209,62 @@ class Client final : public ServiceMonitor {
             (proxy_id_ != 0 && find_proxy_id(channel_.native_handle()) != proxy_id_));
   }
 
-  // Without Tocsin, a remaining process's listener would make the next instance's bind fail.
-  [[nodiscard]] bool must_wait_for_listener() {
-    if (!may_be_listening_ || !has_released_supervisor()) return false;
-    if (!listener_deadline_) listener_deadline_ = get_current_time() + settings_.stop_timeout;
-    return get_current_time() < *listener_deadline_;
+  // The processes that a unit's earlier run has left keep their connections while they have the
+  // current build, and confirm each update of its filters.
+  void add_released_client(FileDescriptor socket) {
+    const auto entry = released_clients_.emplace(released_clients_.end());
+    const auto report_filter_change = [this] { dispatch_event(FilterReport{}); };
+    Handlers handlers{.on_ready = [this](const RunningService&) { refuse_other_builds(); },
+                      .on_crash = handlers_->on_crash,
+                      .on_exec = handlers_->on_exec,
+                      .on_stopped =
+                          [this, entry, report_filter_change](const std::string&) {
+                            if ((*entry)->channel_.is_open()) return;
+                            released_clients_.erase(entry);
+                            report_filter_change();
+                          },
+                      .on_filter_hit = handlers_->on_filter_hit,
+                      .on_filter_report = report_filter_change};
+    *entry = std::make_unique<Client>(io_context_, settings_, std::move(handlers));
+    (*entry)->has_successor_ = true;
+    (*entry)->filter_update_ = filter_update_;
+    (*entry)->open_channel(std::move(socket));
+    (*entry)->start_confirmation_timer();
+  }
+
+  void refuse_other_builds() {
+    for (const auto& client : released_clients_) {
+      if (build_id_ && client->build_id_ && client->build_id_ != build_id_)
+        client->refuse_supervisor("the service runs another build");
+    }
+  }
+
+  // The supervisor then resets its processes' connections, and closes the channel.
+  void refuse_supervisor(std::string reason) {
+    if (std::exchange(is_refused_, true)) return;
+    filter_update_.reset();
+    if (!send_agent_request(channel_.native_handle(), SupervisorRefusal{std::move(reason)}))
+      shutdown(channel_.native_handle(), SHUT_RDWR);
+  }
+
+  [[nodiscard]] bool is_update_pending() const { return filter_update_ && !filter_report_; }
+
+  void start_confirmation_timer() {
+    if (!has_successor_ || std::exchange(is_confirmation_timer_running_, true)) return;
+    confirmation_timer_.expires_after(kConfirmationTimeout);
+    confirmation_timer_.async_wait(bind_method(&Client::handle_confirmation_timeout));
+  }
+
+  void handle_confirmation_timeout() {
+    if (!std::exchange(is_confirmation_timer_running_, false) || !is_update_pending()) return;
+    refuse_supervisor("it has not confirmed an update of the execution filters");
+    dispatch_event(FilterReport{});
   }
 
   void accept_supervisor() {
     // The previous supervisor has gone, and its last events are still unread.
     pollfd hangup{channel_.native_handle(), 0, 0};
-    if (poll_descriptors({&hangup, 1}, Duration::zero()) || must_wait_for_listener())
+    if (poll_descriptors({&hangup, 1}, Duration::zero()))
       return call_after_delay(&Client::accept_supervisor);
     FileDescriptor socket = accept_pending_connection(listener_.native_handle());
     if (!socket.is_valid()) return call_after_delay(&Client::accept_supervisor);
@@ -212,6 +276,8 @@ class Client final : public ServiceMonitor {
       handle_loss(Error{"its unit has started again"});
       if (lifetime.expired()) return;
     }
+    if (is_released && channel_.is_open() && released_clients_.size() < kMaxReleasedClientCount)
+      return add_released_client(std::move(socket));
     if (accepted && channel_.is_open()) accepted = make_error("another supervisor is connected");
     if (accepted) return open_channel(std::move(socket));
     std::ignore = send_agent_request(socket.get(), SupervisorRefusal{accepted.error().message});
@@ -226,8 +292,6 @@ class Client final : public ServiceMonitor {
     // If the supervisor has already gone, receive_event reports it.
     std::ignore = send_agent_request(socket.get(), settings_);
     proxy_id_ = find_proxy_id(socket.get());
-    may_be_listening_ = true;
-    listener_deadline_.reset();
     channel_.assign(socket.release());
     channel_.non_blocking(true);
     call_when_readable(channel_, &Client::receive_event);
@@ -249,6 +313,7 @@ class Client final : public ServiceMonitor {
   }
 
   void send_filter_update() {
+    start_confirmation_timer();
     filter_report_.reset();
     has_sent_filters_ = false;
     if (!filter_update_ || !accepts_filter_updates_.has_value()) return;
@@ -281,21 +346,21 @@ class Client final : public ServiceMonitor {
     }
     Result<ServiceEvent> event = receive_service_event(channel_.native_handle());
     if (!event) return handle_loss(event.error());
-    if (const auto* stop = std::get_if<ServiceStop>(&*event)) {
-      stop_reason_ = stop->reason + "; ";
-      may_be_listening_ = stop->is_partial;
-    }
+    if (const auto* stop = std::get_if<ServiceStop>(&*event)) stop_reason_ = stop->reason + "; ";
     if (auto* service = std::get_if<RunningService>(&*event)) {
       stop_reason_.clear();
-      may_be_listening_ = true;
+      build_id_ = service->build_id;
+      refuse_other_builds();
       service->replica_spec =
           remove_private_directories(service->replica_spec, settings_.private_paths);
       if (!std::exchange(accepts_filter_updates_, service->accepts_filter_updates).has_value())
         send_filter_update();
     }
     if (const auto* report = std::get_if<FilterReport>(&*event)) {
-      if (filter_update_ && report->update_id == filter_update_->update_id)
+      if (filter_update_ && report->update_id == filter_update_->update_id) {
         filter_report_ = *report;
+        is_confirmation_timer_running_ = false;
+      }
     }
     call_when_readable(channel_, &Client::receive_event);
     dispatch_event(*event);
@@ -333,6 +398,7 @@ class Client final : public ServiceMonitor {
       handlers->on_filter_report();
   }
 
+  asio::io_context& io_context_;
   SupervisorSettings settings_;
   const std::shared_ptr<const Handlers> handlers_;
   const std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
@@ -342,6 +408,7 @@ class Client final : public ServiceMonitor {
   asio::steady_timer update_timer_;
   asio::steady_timer message_timer_;
   asio::steady_timer predecessor_timer_;
+  asio::steady_timer confirmation_timer_;
   std::optional<FilterUpdate> filter_update_;
   std::optional<FilterReport> filter_report_;   // Of filter_update_, from the connected supervisor.
   std::optional<bool> accepts_filter_updates_;  // Known once that supervisor has reported a start.
@@ -351,8 +418,12 @@ class Client final : public ServiceMonitor {
   std::optional<std::uint32_t> service_user_id_;
   int proxy_id_ = 0;         // A supervisor that has outlived its proxy yields to the next one.
   std::string stop_reason_;  // `tocsin exec` exits just after it has reported one.
-  bool may_be_listening_ = false;
-  std::optional<TimePoint> listener_deadline_;  // Set once a successor waits.
+  std::optional<BuildId> build_id_;  // The latest that a supervisor has reported on channel_.
+  std::list<std::unique_ptr<Client>> released_clients_;
+  mutable std::map<BugId, std::string> merged_failures_;  // With those of released_clients_.
+  bool has_successor_ = false;  // This object is an element of another's released_clients_.
+  bool is_refused_ = false;
+  bool is_confirmation_timer_running_ = false;
   TimePoint next_warning_time_;
 };
 

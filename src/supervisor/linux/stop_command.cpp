@@ -9,23 +9,10 @@
 #include "platform/files.h"
 #include "platform/linux/process/procfs.h"
 #include "platform/linux/process/ptrace.h"
+#include "supervisor/linux/unit_control_group.h"
 
 namespace tocsin {
 namespace {
-
-std::vector<int> list_unit_processes() {
-  std::vector<int> process_ids;
-  for (const std::string& line : split_words(read_file("/proc/self/cgroup").value_or(""), "\n")) {
-    if (!line.starts_with("0::")) continue;
-    // With Delegate=, the unit's commands run in a subgroup.
-    for (const char* subgroup : {"", "/.control"}) {
-      const Path path = fmt::format("/sys/fs/cgroup{}{}/cgroup.procs", line.substr(3), subgroup);
-      for (const std::string& number : split_words(read_file(path).value_or(""), "\n"))
-        process_ids.push_back(std::atoi(number.c_str()));
-    }
-  }
-  return process_ids;
-}
 
 // Only ExecStop= and ExecStopPost= get it; see systemd.exec(5).
 bool is_stop_variable(const std::string& entry) { return entry.starts_with("SERVICE_RESULT="); }

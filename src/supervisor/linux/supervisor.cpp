@@ -9,6 +9,7 @@
 #include "platform/linux/network/service_socket.h"
 #include "platform/random.h"
 #include "supervisor/linux/build_flag.h"
+#include "supervisor/linux/listener_lock.h"
 #include "supervisor/linux/notification_relay.h"
 #include "supervisor/linux/orphaned_connections.h"
 #include "supervisor/linux/service_manager.h"
@@ -29,6 +30,7 @@ constexpr Duration kMaxRelaunchDuration = 90s;  // The default of TimeoutStartSe
 constexpr Duration kStopCommandGap = 500ms;
 constexpr Duration kStopCommandPollInterval = 20ms;
 constexpr Duration kStopSocketScanInterval = 250ms;
+constexpr Duration kListenerLockPollInterval = 20ms;
 // For processes that ignore SIGTERM, before a KillMode= that is unknown here applies to them.
 constexpr Duration kDrainTimeout = 3s;
 // See SuccessExitStatus= in systemd.service(5).
@@ -86,7 +88,8 @@ class Supervisor {
         std::visit([&](auto& body) { handle_request(body); }, *request);
       }
       if (link_.is_lost() && !std::exchange(has_lost_agent_, true)) handle_agent_loss();
-      if (!run_ && !result_ && get_service_timeout() <= Duration::zero()) {
+      if (!run_ && !result_ && get_service_timeout() <= Duration::zero() &&
+          try_acquire_listener_lock()) {
         if (const Result<> started = start_service(); !started)
           handle_end({started.error().message, 1});
       }
@@ -117,10 +120,24 @@ class Supervisor {
     return settings_->has_stopping_predecessor && launch_time_ == TimePoint();
   }
 
+  // The listener of the unit's previous run gets stop_timeout to close.
+  [[nodiscard]] bool try_acquire_listener_lock() {
+    if (!is_main_process() || launch_time_ != TimePoint()) return true;
+    const TimePoint time = get_current_time();
+    if (!listener_lock_deadline_) listener_lock_deadline_ = time + settings_->stop_timeout;
+    if (time < *listener_lock_deadline_ && listener_lock_.has_other_holder()) {
+      listener_lock_poll_time_ = time + kListenerLockPollInterval;
+      return false;
+    }
+    listener_lock_deadline_.reset();
+    listener_lock_.acquire();
+    return true;
+  }
+
   // systemd's timers run on while the service cannot start, and while it stops or restarts inside
   // the unit. Returns the time until the next call.
   [[nodiscard]] Duration suspend_unit_timeouts() {
-    if (!settings_ || is_waiting_for_predecessor()) {
+    if (!settings_ || is_waiting_for_predecessor() || listener_lock_deadline_) {
       notifications_.extend_start_timeout();
       return notifications_.get_extension_timeout();
     }
@@ -152,7 +169,7 @@ class Supervisor {
     }
     if (!settings_ || is_waiting_for_predecessor() || signals_.has_waiting_signal())
       return Duration::max();
-    return launch_time_ + launch_interval_ - get_current_time();
+    return std::max(launch_time_ + launch_interval_, listener_lock_poll_time_) - get_current_time();
   }
 
   void relay_notifications() {
@@ -168,6 +185,7 @@ class Supervisor {
     // the supervisor first, and has been received by now.
     if (!signals_.has_waiting_signal()) stop_defunct_service();
     run_->process_events([this] { relay_notifications(); });
+    if (is_released_ && !run_->get_processes().has_listener()) listener_lock_.release();
     if (run_->get_processes().has_daemonised() && !is_spawned() &&
         !std::exchange(has_notified_readiness_, true)) {
       relay_notifications();
@@ -372,7 +390,7 @@ class Supervisor {
   // A running service is not given up because of an agent's new configuration.
   void handle_request(const SupervisorRefusal& refusal) {
     if (!settings_) result_ = make_error("the agent refused this supervisor: {}", refusal.reason);
-    if (is_released_) link_.disable_reconnection();
+    if (is_released_) link_.close_permanently();
   }
 
   void handle_request(RestartRequest request) {
@@ -550,6 +568,10 @@ class Supervisor {
   std::optional<SupervisorSettings> recorded_settings_;
   ServiceLaunch previous_launch_;
   std::unique_ptr<IdleInitProcess> idle_init_;  // Only between a crash and the next launch.
+
+  ListenerLock listener_lock_;
+  std::optional<TimePoint> listener_lock_deadline_;  // Set while the first launch waits for it.
+  TimePoint listener_lock_poll_time_;
 
   OrphanedConnections orphans_;
   std::optional<ServiceRun> run_;
