@@ -104,13 +104,48 @@ def test_other_processes_of_the_unit_stay_behind_the_gate(host):
     assert read_records(host) == "record"
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="see Known issues in README.md")
 @pytest.mark.parametrize(
     "stop_command",
-    [f"+{STOP_COMMAND}", "/bin/bash -c 'printf shutdown >/dev/tcp/127.0.0.1/7000; sleep 2'"],
-    ids=["other_user", "no_reply"],
+    [
+        pytest.param(f"+{STOP_COMMAND}", id="other_user"),
+        pytest.param(f"+{STOP_COMMAND}\nProtectProc=invisible", id="invisible_user"),
+        pytest.param(f"{STOP_COMMAND}\nPrivateUsers=yes", id="private_users"),
+        pytest.param(
+            "/bin/bash -c 'printf shutdown >/dev/tcp/127.0.0.1/7000; sleep 2'",
+            id="no_reply",
+            marks=pytest.mark.xfail(raises=AssertionError, reason="see Known issues in README.md"),
+        ),
+    ],
 )
 def test_unobservable_stop_command_passes_a_closed_gate(host, stop_command):
     write_record_and_close_gate(host, stop_command)
     host.run_shell("systemctl stop store")
     assert read_records(host) == "record"
+
+
+def test_other_processes_stay_behind_the_gate_during_an_unobservable_stop_command(host):
+    write_record_and_close_gate(host, f"/bin/sh -c 'sleep 2; {STOP_COMMAND}'\nPrivateUsers=yes")
+    host.run_shell("systemctl kill --kill-who=main -s USR1 store; systemctl reload store")
+    wait_until(lambda: "imitation" in host.run_shell("systemctl status store").stdout)
+    host.run_shell("systemctl stop store")
+    assert read_records(host) == "record"
+
+
+def test_unobservable_stop_command_passes_at_a_restart_and_at_the_next_stop(host):
+    write_record_and_close_gate(host, f"+{STOP_COMMAND}")
+    host.run_shell("systemctl restart store")
+    wait_until(lambda: send_request(host, "ping"))
+    assert send_request(host, ",next") == "ok"
+    host.run_shell("systemctl stop tocsin")
+    wait_until(lambda: not send_request(host, "ping"))
+    host.run_shell("systemctl stop store")
+    assert read_records(host) == "record,next"
+
+
+def test_restart_of_the_guard_waits_for_a_stop_command(host):
+    write_record_and_close_gate(host, f"/bin/sh -c 'sleep 2; {STOP_COMMAND}'")
+    host.start_unit("tocsin")
+    wait_until(lambda: send_request(host, "ping"))
+    host.run_shell("systemctl restart tocsin-guard tocsin store")
+    assert read_records(host) == "record"
+    wait_until(lambda: send_request(host, "ping"))

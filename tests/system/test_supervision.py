@@ -295,7 +295,6 @@ def test_job_that_ignores_sigterm_does_not_delay_the_restart_after_a_crash(servi
     service.wait_for_start(2)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="it cannot be told from an idle background job")
 def test_sleeping_job_that_ignores_sigterm_saves_after_a_crash(service):
     script = f'trap "" TERM; (sleep 20; touch {service.directory}/saved) & exec "$@"'
     service.start_with_agent("worker", script=script)

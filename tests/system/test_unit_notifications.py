@@ -23,6 +23,8 @@ serve_clients(lambda record: send_notification(b"STATUS=" + record), listener)
 STATEMENTS_BY_NAME = {
     "sendto": "sender.sendto(text, path)",
     "connect": "sender.connect(path); sender.send(text)",
+    "sendmsg": "sender.sendmsg([text], [], 0, path)",
+    "second_sendmsg": "[sender.sendmsg([part], [], 0, path) for part in (b'ERRNO=0', text)]",
     "padded": "ctypes.CDLL(None).sendto(sender.fileno(), text, len(text), 0, address, 110)",
 }
 

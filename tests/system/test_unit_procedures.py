@@ -26,6 +26,15 @@ action = (ctypes.c_long * 19)(ctypes.cast(libc.exit, ctypes.c_void_p).value, 1 <
 libc.sigaction(signal.SIGINT, action, None)
 serve_clients(lambda record: libc.fputs(record, file))
 """
+AWAITING_SOURCE = """
+import threading
+signal_numbers = [signal.SIGINT, signal.SIGTERM]
+signal.pthread_sigmask(signal.SIG_BLOCK, signal_numbers)
+threading.Thread(target=serve_clients, args=[records.append]).start()
+if signal.sigwait(signal_numbers) == signal.SIGINT:
+    save_and_exit(0)
+os._exit(0)
+"""
 TWO_PORT_SOURCE = """
 import select
 listeners = [socket.create_server(("127.0.0.1", port)) for port in (7000, 7001)]
@@ -132,6 +141,18 @@ def test_sigterm_does_not_overtake_a_stop_signal_that_is_being_forwarded(host, s
     host.run_shell(f"kill -CONT {supervisor_pid}")
     wait_until(lambda: host.run_shell(f"kill -0 {main_pid}", check=False).returncode != 0)
     assert read_state_file(host) == "parcel"
+
+
+def test_sigterm_does_not_overtake_a_stop_signal_that_the_service_awaits(host):
+    # SIGSTOP stands for a proxy that waits for the CPU for a second.
+    script = "kill -STOP $MAINPID; kill -INT $MAINPID; (sleep 1; kill -CONT $MAINPID) &"
+    host.write_file("/opt/stop.sh", script)
+    adopt_store(host, AWAITING_SOURCE, "ExecStop=sh /opt/stop.sh")
+    for _ in range(5):
+        host.run_shell("systemctl reset-failed store; systemctl restart store")
+        wait_until(lambda: send_request(host, "ping"))
+        assert send_request(host, "parcel")
+    assert read_state_file(host) == "parcel" * 5
 
 
 def test_second_port_serves_while_the_first_is_closed(host):

@@ -8,6 +8,7 @@
 #include "alert/alert.h"
 #include "common/replay_script.h"
 #include "common/text.h"
+#include "platform/child_process.h"
 
 namespace tocsin {
 namespace {
@@ -193,11 +194,21 @@ std::string quote_unit_argument(const std::string& argument, bool expands_variab
   return format_toml_value(text);
 }
 
+bool has_stop_command(const RunningUnit& unit) { return !unit.get_property("ExecStop").empty(); }
+
 std::string format_unit_settings(const RunningUnit& unit) {
   std::string text = "PIDFile=\n";
   // systemd removes that file when the unit stops.
   if (const std::string path = unit.get_property("PIDFile"); !path.empty())
     text += fmt::format("ExecStopPost=-+/bin/rm -f {}\n", quote_unit_argument(path));
+  if (has_stop_command(unit)) {
+    // The prefixes of ExecStart= give it the supervisor's credentials.
+    std::string prefix =
+        unit.start_commands[0].substr(0, unit.start_commands[0].find_first_not_of("-+!:"));
+    std::erase(prefix, '-');
+    text += fmt::format("ExecStop=-{}{} --flush-signals\n", prefix,
+                        get_sibling_path("tocsin-supervisor").native());
+  }
   const std::string kill_mode = unit.get_property("KillMode");
   if (kill_mode == "control-group" || kill_mode == "process" ||
       (kill_mode == "mixed" && unit.get_property("SendSIGKILL") == "yes" &&
@@ -272,8 +283,9 @@ Result<AdoptionPlan> plan_adoption(const RunningUnit& unit, AdoptionChoices choi
       format_replica_table(unit, listeners[0].executable, command.substr(0, command.find(' ')));
 
   plan.drop_in = fmt::format(
-      "[Unit]\nWants=tocsin.service\nAfter=tocsin.service\n\n"
+      "[Unit]\nWants=tocsin.service\nAfter=tocsin.service\n{}\n"
       "[Service]\nExecStart=\nExecStart={}{} --service {} -- {}\n{}",
+      has_stop_command(unit) ? "Wants=tocsin-stop-record@%N.service\n" : "",
       line.substr(0, prefix_length), choices.exec_command, plan.service_name, command,
       format_unit_settings(unit));
   for (const std::string& directory : unit.data_directories)

@@ -1,5 +1,6 @@
 // tocsin-supervisor                    Spawned by the agent, with its channel and lock as
 // descriptors. tocsin-supervisor SOCKET COMMAND...  Executed by `tocsin exec`.
+// tocsin-supervisor --flush-signals    The last ExecStop= of a unit.
 
 #include <sys/stat.h>
 
@@ -7,6 +8,7 @@
 #include "platform/linux/process/process_control.h"
 #include "supervisor/linux/instance_lock.h"
 #include "supervisor/linux/service_manager.h"
+#include "supervisor/linux/signal_barrier.h"
 #include "supervisor/linux/supervisor.h"
 
 namespace tocsin {
@@ -17,6 +19,10 @@ Result<int> run_main(const std::vector<std::string>& arguments) {
     set_close_on_exec(kChannelDescriptor);
     set_close_on_exec(kInstanceLockDescriptor);
     return run_supervisor(AgentLink(FileDescriptor(kChannelDescriptor)), {});
+  }
+  if (arguments.size() == 1 && arguments[0] == "--flush-signals") {
+    wait_for_forwarded_signals();
+    return 0;
   }
   if (arguments.size() < 2)
     return make_error("this program is started by `tocsin agent` or `tocsin exec`");

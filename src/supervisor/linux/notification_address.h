@@ -1,5 +1,10 @@
 #pragma once
 
+#include <sys/socket.h>
+
+#include <map>
+#include <optional>
+#include <set>
 #include <string>
 
 #include "platform/linux/confinement/seccomp.h"
@@ -10,9 +15,32 @@
 namespace tocsin {
 
 [[nodiscard]] std::string generate_notification_address();
-// Traces each connect and sendto whose address has a length that such a sender could pass.
+// Traces each connect and sendto whose address has a length that such a sender could pass, and
+// the creation of each Unix datagram socket.
 void add_notification_rules(SeccompPolicy& policy);
 // At the Seccomp stop of such a call: directs it to the relay if it has `address` as its path.
 void translate_notification_address(int task_id, Registers registers, const std::string& address);
+
+// A seccomp filter cannot see the address of sendmsg. So a task's calls are followed from its
+// creation of a Unix datagram socket until the first use, or until the close if that use was such a
+// sender's.
+class NotificationSendTranslator {
+ public:
+  // Call it at the Seccomp stop of `socket`.
+  void follow_task(int task_id) { tasks_[task_id].stop_count = 0; }
+  void observe_syscall_stop(int task_id, const Registers& registers, const std::string& address);
+  void remove_task(int task_id) { tasks_.erase(task_id); }
+  [[nodiscard]] bool is_following(int task_id) const { return tasks_.contains(task_id); }
+
+ private:
+  struct TaskState {
+    std::set<int> unused_descriptors;
+    std::set<int> translated_descriptors;
+    std::optional<socklen_t> saved_name_length;  // During a translated call.
+    std::size_t stop_count = 0;
+  };
+
+  std::map<int, TaskState> tasks_;
+};
 
 }  // namespace tocsin

@@ -33,6 +33,8 @@ class ServiceProcesses {
   void set_announced_process(int process_id) { announced_id_ = process_id; }
   // After a crash, a sleeping process is waited for even if it ignores SIGTERM, as by systemd.
   void enable_timer_waits() { stall_detector_.enable_timer_waits(); }
+  // Otherwise only a sleep that is shorter than `limit` is.
+  void set_timer_limit(Duration limit) { stall_detector_.set_timer_limit(limit); }
   // The process that this file names becomes the main one, once the command has daemonised.
   void set_pid_file(std::string path) { pid_file_path_ = std::move(path); }
   void apply_pid_file();

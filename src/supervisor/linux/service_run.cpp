@@ -13,7 +13,6 @@
 #include "platform/linux/network/service_socket.h"
 #include "sandbox/linux/replay/blocked_tasks.h"
 #include "sandbox/linux/replay/call_analysis.h"
-#include "supervisor/linux/notification_address.h"
 #include "supervisor/linux/orphaned_connections.h"
 
 namespace tocsin {
@@ -246,6 +245,7 @@ void ServiceRun::handle_service_event(const TaskEvent& event) {
                            timeout_keeper_.is_following(event.task_id) ||
                            transfer_keeper_.is_following(event.task_id) ||
                            processes_.is_following(event.task_id) ||
+                           notification_translator_.is_following(event.task_id) ||
                            (packet_info_ && packet_info_->is_following(event.task_id));
   resume_transparently(resumed_event,
                        should_stop ? ResumeMode::StopAtSyscall : ResumeMode::Continue);
@@ -275,6 +275,7 @@ void ServiceRun::handle_termination(const TaskEvent& event) {
   const bool has_hit_filter = filters_.remove_process(event.task_id);
   const bool has_faulted = crash_monitor_.remove_process(event.task_id) || has_hit_filter;
   exec_calls_by_task_.erase(event.task_id);
+  notification_translator_.remove_task(event.task_id);
   if (packet_info_) packet_info_->remove_task(event.task_id);
   const bool is_main = event.task_id == processes_.get_main_id();
   const bool had_listened = processes_.has_listened();
@@ -442,6 +443,8 @@ void ServiceRun::handle_seccomp_stop(int task_id, const Registers& registers) {
     if (has_changed && is_ready_) schedule_build_report();
   } else if (registers.orig_rax == SYS_setsockopt) {
     steering_programs_.defer_program(task_id, registers);
+  } else if (registers.orig_rax == SYS_socket) {
+    notification_translator_.follow_task(task_id);
   } else if (registers.orig_rax == SYS_connect || registers.orig_rax == SYS_sendto) {
     translate_notification_address(task_id, registers, notification_address_);
   } else if (is_message_syscall(registers)) {
@@ -503,6 +506,7 @@ void ServiceRun::handle_bind_or_listen(int task_id, const Registers& registers) 
 void ServiceRun::handle_syscall_stop(int task_id, const Registers& registers) {
   crash_monitor_.observe_syscall_stop(task_id, registers);
   processes_.observe_syscall_stop(task_id, registers);
+  notification_translator_.observe_syscall_stop(task_id, registers, notification_address_);
   if (packet_info_) packet_info_->observe_syscall_stop(task_id, registers);
   if (!is_tracing_syscalls()) return;
   ++syscall_stop_count_;

@@ -12,6 +12,7 @@
 #include "supervisor/linux/build_recorder.h"
 #include "supervisor/linux/crash_monitor.h"
 #include "supervisor/linux/live_filters.h"
+#include "supervisor/linux/notification_address.h"
 #include "supervisor/linux/packet_info_translator.h"
 #include "supervisor/linux/protocol.h"
 #include "supervisor/linux/reload_signals.h"
@@ -150,6 +151,7 @@ class ServiceRun {
   SteeringPrograms steering_programs_;
   std::optional<PacketInfoTranslator> packet_info_;
   std::string notification_address_;
+  NotificationSendTranslator notification_translator_;
   LiveFilters filters_{task_ids_, report_event_};
 
   bool has_executed_ = false;  // The launcher's own syscalls come before, and are not observed.

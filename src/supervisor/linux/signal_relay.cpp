@@ -12,6 +12,7 @@
 #include "platform/linux/process/procfs.h"
 #include "platform/local_socket.h"
 #include "supervisor/linux/service_manager.h"
+#include "supervisor/linux/signal_barrier.h"
 
 namespace tocsin {
 namespace {
@@ -128,6 +129,11 @@ void SignalRelay::receive_signals() {
     if (!next_info) return;
     const signalfd_siginfo& info = *next_info;
     if (is_own_signal(info)) continue;
+    if (is_barrier_request(info)) {
+      barrier_sender_id_ = static_cast<int>(info.ssi_pid);
+      proxy_.flush_signals();  // An earlier signal with a higher number is read later.
+      continue;
+    }
     ReceivedSignal signal{static_cast<int>(info.ssi_signo)};
     signal.is_from_manager = manager_id_ != 0 && static_cast<int>(info.ssi_pid) == manager_id_;
     if (info.ssi_code == SI_QUEUE)
@@ -144,6 +150,8 @@ std::optional<ReceivedSignal> SignalRelay::take_signal() {
     receive_signals();
     if (waiting_signals_.empty()) previous_manager_signal_.reset();
   }
+  if (barrier_sender_id_ > 0 && !has_waiting_signal())
+    send_barrier_reply(std::exchange(barrier_sender_id_, 0));
   if (waiting_signals_.empty()) return std::nullopt;
   auto [signal, sender_id, time] = waiting_signals_.front();
   if (witness_socket_.is_valid() && sender_id == manager_id_) {
@@ -170,7 +178,9 @@ std::set<int> SignalRelay::list_queued_signals() {
 
 Duration SignalRelay::get_poll_timeout() const {
   if (proxy_.has_signal()) return Duration::zero();
-  return waiting_signals_.empty() && !previous_manager_signal_ ? Duration::max() : kPollInterval;
+  return waiting_signals_.empty() && !previous_manager_signal_ && barrier_sender_id_ <= 0
+             ? Duration::max()
+             : kPollInterval;
 }
 
 void restore_inherited_signals() {

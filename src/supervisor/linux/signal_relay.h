@@ -66,6 +66,7 @@ class SignalRelay {
   FileDescriptor descriptor_;
   FileDescriptor witness_socket_;
   int manager_id_ = 0;
+  int barrier_sender_id_ = 0;  // It waits for the reply of signal_barrier.h.
   std::deque<WaitingSignal> waiting_signals_;
   std::optional<WaitingSignal> previous_manager_signal_;
 };

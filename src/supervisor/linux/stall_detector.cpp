@@ -60,6 +60,18 @@ bool has_internal_wait(int task_id, PrivatePort& port) {
   return !is_waiting_for_input(task_id, external_descriptors);
 }
 
+bool has_timer_below(Duration limit, int task_id) {
+  std::optional<BlockedSyscall> call = read_blocked_syscall(task_id);
+  if (!call) return false;
+  // An ignored signal interrupts a traced task's timed wait, which resumes with its arguments under
+  // this number. Of those calls, only clock_nanosleep has no pointer as its first argument.
+  if (call->number == SYS_restart_syscall) {
+    if (call->arguments[0] > CLOCK_TAI) return true;
+    call->number = SYS_clock_nanosleep;
+  }
+  return read_syscall_timeout(task_id, *call).value_or(limit) < limit;
+}
+
 }  // namespace
 
 void StallDetector::sample_tasks(const std::set<int>& task_ids, PrivatePort& port,
@@ -77,6 +89,7 @@ void StallDetector::sample_tasks(const std::set<int>& task_ids, PrivatePort& por
   is_idle_ = idle_duration >= kMinIdleDuration && std::ranges::all_of(task_ids, is_task_idle);
   is_stalled_ = is_idle_ && idle_duration >= kMinStallDuration &&
                 std::ranges::none_of(process_ids, has_event_source) &&
+                std::ranges::none_of(task_ids, std::bind_front(has_timer_below, timer_limit_)) &&
                 (!waits_for_timers_ ||
                  std::ranges::all_of(
                      task_ids, [&](int task_id) { return has_internal_wait(task_id, port); })) &&

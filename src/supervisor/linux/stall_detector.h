@@ -16,7 +16,9 @@ class StallDetector {
   // Call it at intervals. The timers of tasks that satisfy ignores_stop are not part of a stop.
   void sample_tasks(const std::set<int>& task_ids, PrivatePort& port,
                     const std::function<bool(int)>& ignores_stop);
-  // From now on those timers prevent a stall too.
+  // Those timers prevent a stall if they are shorter than `limit`.
+  void set_timer_limit(Duration limit) { timer_limit_ = limit; }
+  // From now on all of them do.
   void enable_timer_waits() { waits_for_timers_ = true; }
   [[nodiscard]] bool is_idle() const { return is_idle_; }
   // They have been idle for long, and have no connection that could wake them.
@@ -25,6 +27,7 @@ class StallDetector {
  private:
   std::optional<Duration> cpu_time_;
   TimePoint activity_time_;
+  Duration timer_limit_{};
   bool waits_for_timers_ = false;
   bool is_idle_ = false;
   bool is_stalled_ = false;

@@ -371,6 +371,7 @@ class Supervisor {
   void stop_service() {
     if (kill_time_) return;
     kill_time_ = get_current_time() + settings_->stop_timeout;
+    run_->get_processes().set_timer_limit(settings_->stop_timeout);
     run_->request_termination();
   }
 

@@ -11,6 +11,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <vector>
 
 #include "platform/socket_option.h"
 
@@ -22,8 +23,11 @@ namespace {
 constexpr int kOrphanSendBufferBytes = 100'003;
 constexpr std::uint32_t kLoopbackInterfaceIndex = 1;
 // netinet/tcp.h has these, and conflicts with linux/tcp.h.
+constexpr std::uint8_t kTcpEstablishedState = 1;
 constexpr std::uint8_t kTcpSynSentState = 2;
 constexpr std::uint8_t kTcpSynReceivedState = 3;
+constexpr std::uint8_t kTcpFinWait1State = 4;
+constexpr std::uint8_t kTcpFinWait2State = 5;
 
 // Older kernels send a shorter structure. The fields that are missing are 0.
 template <typename Value>
@@ -51,6 +55,34 @@ std::uint16_t split_address(const sockaddr* address, std::uint32_t* address_word
 FileDescriptor& get_fallback_socket() {
   static FileDescriptor fallback;
   return fallback;
+}
+
+void collect_control_group_sockets(std::uint8_t family, const std::set<std::uint64_t>& group_ids,
+                                   std::set<std::uint32_t>& inodes) {
+  constexpr std::size_t kMaxDumpBytes = 32768;  // Of one datagram; see netlink(7).
+  const FileDescriptor socket = open_diagnostics_socket();
+  struct {
+    nlmsghdr header;
+    inet_diag_req_v2 body;
+  } request{};
+  request.header = {sizeof(request), SOCK_DIAG_BY_FAMILY, NLM_F_REQUEST | NLM_F_DUMP, 0, 0};
+  request.body.sdiag_family = family;
+  request.body.sdiag_protocol = IPPROTO_TCP;
+  request.body.idiag_states =
+      1U << kTcpEstablishedState | 1U << kTcpFinWait1State | 1U << kTcpFinWait2State;
+  send(socket.get(), &request, sizeof(request), 0);
+  std::vector<nlmsghdr> buffer(kMaxDumpBytes / sizeof(nlmsghdr));
+  for (ssize_t length = 0; (length = recv(socket.get(), buffer.data(), kMaxDumpBytes, 0)) > 0;) {
+    for (nlmsghdr* reply = buffer.data(); NLMSG_OK(reply, length);
+         reply = NLMSG_NEXT(reply, length)) {
+      if (reply->nlmsg_type != SOCK_DIAG_BY_FAMILY) return;
+      std::uint64_t group_id = 0;
+      find_diagnostics_attribute(reply, INET_DIAG_CGROUP_ID)
+          .copy(reinterpret_cast<char*>(&group_id), sizeof(group_id));
+      const std::uint32_t inode = static_cast<const inet_diag_msg*>(NLMSG_DATA(reply))->idiag_inode;
+      if (inode != 0 && group_id != 0 && group_ids.contains(group_id)) inodes.insert(inode);
+    }
+  }
 }
 
 }  // namespace
@@ -165,6 +197,13 @@ std::optional<std::uint64_t> count_orphan_read_bytes(int diagnostics_socket, con
   const auto* summary = static_cast<const inet_diag_msg*>(NLMSG_DATA(reply.data()));
   return read_attribute<tcp_info>(reply, INET_DIAG_INFO).tcpi_bytes_received -
          summary->idiag_rqueue;
+}
+
+std::set<std::uint32_t> list_control_group_sockets(const std::set<std::uint64_t>& group_ids) {
+  std::set<std::uint32_t> inodes;
+  for (const std::uint8_t family : {AF_INET, AF_INET6})
+    collect_control_group_sockets(family, group_ids, inodes);
+  return inodes;
 }
 
 bool mark_connection_orphaned(int socket) {

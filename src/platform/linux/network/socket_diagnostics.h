@@ -5,6 +5,7 @@
 
 #include <array>
 #include <optional>
+#include <set>
 
 #include "common/bytes.h"
 #include "common/session.h"
@@ -27,6 +28,11 @@ void set_fallback_diagnostics_socket(FileDescriptor socket);
 
 // The payload of an INET_DIAG_* attribute of a successful reply; empty if it is absent.
 [[nodiscard]] ByteView find_diagnostics_attribute(const nlmsghdr* reply, int attribute_type);
+
+// The inode numbers of the open, connected TCP sockets that processes of these control groups have
+// created. A group's ID is the inode number of its directory. Empty before Linux 5.8.
+[[nodiscard]] std::set<std::uint32_t> list_control_group_sockets(
+    const std::set<std::uint64_t>& group_ids);
 
 // Sets the mark that count_orphan_read_bytes requires, and wakes the peer without sending it stream
 // data. Returns false if there is no reason to keep the TCP socket open.
