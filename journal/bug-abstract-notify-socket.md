@@ -6,7 +6,9 @@
 - **Fix.** The supervisor directs a `connect` or `sendto` with the untranslated address to the relay. Cost: a service with
   `NOTIFY_SOCKET` stops at these calls if their address has 33, 34 or 110 bytes, as that of another Unix socket may.
 - **Test.** `test_service_may_take_the_notification_address_for_a_path`.
-- **Open.** A sender that passes the address to `sendmsg`, or requires a leading `/`. A seccomp filter cannot see the address
-  length of `sendmsg`. A path of the relay's own was rejected without a trial: it would be missing in a chroot that
-  contains only systemd's socket, and an AppArmor profile that permits only that one would probably deny it.
-- **Expected failure.** The scenario `abstract_notify_socket_fails_sendmsg` in `tests/known_bugs`.
+- **Second fix.** A seccomp filter cannot see the address of `sendmsg`. So the supervisor follows a task's calls from its
+  creation of a Unix datagram socket until the first use, for at most 10,000 calls. If that use needs the translation, it
+  follows them until the close. Cost: two stops for each such call. The same test covers it.
+- **Open,** by reading: a sender that requires a leading `/`, or whose first `sendmsg` comes later or from another thread.
+  A path of the relay's own was rejected without a trial: it would be missing in a chroot that contains only systemd's
+  socket, and an AppArmor profile that permits only that one would probably deny it.

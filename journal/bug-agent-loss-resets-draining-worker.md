@@ -10,5 +10,10 @@
   tells the agent to prefer the unit's next supervisor.
 - **Tests.** `test_agent_crash_keeps_the_connection_of_a_draining_worker`,
   `test_unit_starts_after_the_supervisor_of_a_leftover_worker_has_reconnected`.
-- **Open.** With `KillMode=process`, the unit's next start still resets them, because an agent sends filters to one
-  supervisor per service. No fix was attempted. Expected failure: `test_restart_keeps_the_connection_of_a_draining_worker`.
+- **Third fix.** With `KillMode=process`, the unit's next start still reset them, because an agent sent filters to one
+  supervisor per service. It now keeps a channel to each earlier one. An update is in force once all have confirmed it, and
+  their failures, crashes and hits count. Cost: one that hangs delays that by 5 s, once.
+- **Tests.** `test_restart_keeps_the_connection_of_a_draining_worker`, `ReleasedSupervisorTest`. The second fix's last test
+  required the reset of a worker that gets no filters. It keeps that assertion, and now starts another build.
+- **Limit.** The connections are still reset if the next run has another build. The host verifies alerts only for the
+  current build, so it could not protect the old worker.

@@ -7,7 +7,7 @@
   connection. Cost: an idle job that ignores SIGTERM delays the restart by 10 s, and a busy one by `stop_timeout`.
 - **Second fix.** In a unit, a process that waits for a timer gets `stop_timeout`, as systemd would wait for it too
   (`test_writer_that_ignores_sigterm_saves_after_a_long_sleep`). Cost: a sleeping job delays the restart by that time.
-- **Open.** Outside a unit such a writer is killed after 10 s of sleep. It is in the same state as the `sleep 600` of
-  `test_job_that_ignores_sigterm_does_not_delay_the_restart_after_a_crash`, which must be killed.
-  `test_sleeping_job_that_ignores_sigterm_saves_after_a_crash` is an expected failure.
+- **Third fix.** Outside a unit such a writer was killed after 10 s of sleep. A timer that is shorter than `stop_timeout`
+  now prevents that (`test_sleeping_job_that_ignores_sigterm_saves_after_a_crash`). Cost: a job that repeats such a sleep
+  delays the restart by `stop_timeout`.
 - **Test.** `test_writer_that_ignores_sigterm_drains_its_pipe_after_a_crash`.

@@ -7,5 +7,7 @@
   as PostgreSQL. Giving the first process equal IDs in both namespaces leaves daemons with wrong ones that are more
   likely to name a live process. Dropping the namespace lets an exploited service signal the agent. A service with its
   own user, under `tocsin exec`, is not affected.
+- **Why no translation works.** The same number must be the host's ID when it goes into a file, and the namespace's when
+  the service passes it to `kill` or looks in `/proc`. The supervisor cannot tell at `getpid` which use follows.
 - **Test.** `tests/system/test_supervision.py`: `test_service_knows_the_process_id_that_the_host_uses`, expected to
   fail.

@@ -9,5 +9,8 @@
   supervisor only when the old listener has closed. Cost: a start can take `stop_timeout` longer too.
 - **Tests.** `test_restart_with_a_stop_command_waits_for_a_worker_that_holds_the_listener`,
   `test_restart_waits_only_stop_timeout_for_a_worker_that_holds_the_listener`.
-- **Not covered,** by the code and without a test: a save beyond `stop_timeout`, SIGKILL for `$MAINPID`, and a restart
-  with `ExecStop=` while the agent is absent, if the new supervisor reaches the next agent first.
+- **Third fix.** The agent's wait missed SIGKILL for `$MAINPID`, and an old supervisor that had not reconnected yet.
+  `ListenerLock` replaces it: the next supervisor waits for a record lock of the old one. It needs the unified cgroup hierarchy.
+- **Tests.** `test_start_after_sigkill_waits_for_a_worker_that_holds_the_listener`,
+  `test_start_waits_for_the_listener_of_a_supervisor_that_has_not_reconnected`.
+- **Limit.** The wait ends after `stop_timeout`.

@@ -7,9 +7,13 @@
 - **Fix.** Every 250 ms the supervisor lists the sockets of the stop command's processes in the memory that it shares with the guard, so no
   agent is needed. A waiting TCP connection from such a socket skips the gate and screening. It connects only while the current supervisor
   lists it, and is otherwise reset. The control group alone was rejected as evidence: a proxy in the unit can relay remote input.
+- **Second fix.** With `ExecStop=+` or `PrivateUsers=`, the supervisor can read neither the command's environment nor its descriptors.
+  `tocsin-stop-record@.service`, which stops just before the unit, now records the unit's processes. A hidden, untraced session that begins
+  later is the stop command. Its sockets are those with the unit's cgroup ID (Linux 5.8) that no visible process has open.
 - **Open.** These are still held, and can reach the next run:
-  - A command whose descriptors the supervisor may not read, as with `ExecStop=+` and `User=`. It looks like any other process of that user in the unit.
-  - A command that closes its socket without awaiting a reply. A closed socket has no owner, so it looks like any local client that completed its input during the hold.
-  - By reading: a UDP request, whose source can be forged, and a stop after the build has changed while the agent was absent.
+  - A command that closes its socket without awaiting a reply. The cgroup ID was tried on such a socket with `ss --cgroup`: once the kernel has
+    acknowledged the FIN, only a time-wait entry remains, without inode, user or cgroup. It then looks like that of any local client.
+  - By reading: a hidden command while another process of the unit is hidden too; a UDP request, whose source can be forged; and a stop after
+    the build has changed while the agent was absent.
 - **Limit.** A server that serves one client at a time reads no stop request while it waits for another client's held input.
-- **Test.** `tests/system/test_stop_command_gate.py`. `test_unobservable_stop_command_passes_a_closed_gate` is an expected failure.
+- **Test.** `tests/system/test_stop_command_gate.py`. `test_unobservable_stop_command_passes_a_closed_gate[no_reply]` is an expected failure.

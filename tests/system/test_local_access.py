@@ -66,6 +66,25 @@ def test_other_user_cannot_bind_the_private_port(create_cluster, protocol):
     host.wait_for_status(has_restarted)
 
 
+@requires_root
+@pytest.mark.xfail(raises=AssertionError, reason="see Known issues in README.md")
+def test_other_user_cannot_take_a_fixed_backend_port(create_cluster):
+    (host,) = cluster = create_cluster(1)
+    add_canary_service(host)
+    cluster.start()
+    listen_port, backend_port = (cluster.ports.reserve_ports() for _ in range(2))
+    host.add_service(
+        name="other", listen=f"127.0.0.1:{listen_port}", backend=f"127.0.0.1:{backend_port}"
+    )
+    host.run("config", "reload")
+    error_number = 0
+    try:
+        bind_as_other_user("tcp", backend_port)
+    except OSError as error:
+        error_number = error.errno
+    assert error_number == errno.EADDRINUSE
+
+
 def test_replaced_and_added_files_of_the_agent_never_appear(create_cluster, tmp_path):
     (host,) = cluster = create_cluster(1)
     (tmp_path / "run").mkdir()

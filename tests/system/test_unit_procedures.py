@@ -313,6 +313,24 @@ def test_service_restart_fails_for_a_stopped_unit_with_a_leftover_worker(host, o
     assert wait_until(lambda: read_state_file(host)) == "parcel"
 
 
+def test_stopped_unit_is_not_serving_although_a_worker_holds_the_listener(host):
+    host.write_file("/opt/stop.sh", WAITING_STOP_SCRIPT)
+    source = LOCKING_SOURCE.replace("save_and_exit(3)", "save_and_exit(600)")
+    adopt_store(host, source, "KillMode=process\nExecStop=sh /opt/stop.sh")
+    host.wait_until_serving()
+    host.run_shell("systemctl stop store")
+    wait_until(lambda: not host.get_service_status()["serving"])
+
+
+def test_second_adoption_does_not_list_the_supervisor_of_a_leftover_worker(host):
+    adopt_store(host, GATED_DRAINING_SOURCE, "KillMode=process")
+    host.run_shell("setsid bash /opt/request.sh hold >/run/client.log 2>&1 &")
+    wait_until(lambda: read_state_file(host, "held"))
+    host.run("service", "adopt", "store", "--undo")
+    wait_until(lambda: send_request(host, "ping"))
+    assert "/usr/lib/tocsin" not in host.run("service", "adopt", "store").stdout
+
+
 def kill_agent_during_drain(host):
     host.run_shell("setsid bash /opt/request.sh hold >/run/client.log 2>&1 &")
     wait_until(lambda: read_state_file(host, "held"))

@@ -231,6 +231,12 @@ std::string format_unit_settings(const RunningUnit& unit) {
     text += "NotifyAccess=all\n";
   if (unit.get_property("NotifyAccess") == "main" || unit.get_property("NotifyAccess") == "exec")
     text += "Environment=TOCSIN_NOTIFY_ACCESS=main\n";
+  const std::set<std::string> crash_restart_modes = {"always", "on-failure", "on-abnormal",
+                                                     "on-abort"};
+  if (std::atoi(unit.get_property("FileDescriptorStoreMax").c_str()) > 0 &&
+      crash_restart_modes.contains(unit.get_property("Restart"))) {
+    text += "Environment=TOCSIN_RESTARTS_WITH_STORE=1\n";
+  }
   const auto is_restricted = [&](const char* name) { return unit.get_property(name).size() > 1; };
   if (is_restricted("SystemCallFilter"))
     text +=

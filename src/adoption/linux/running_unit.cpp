@@ -63,7 +63,8 @@ std::optional<UnitSocket> describe_listener(int socket, const std::string& execu
 
 void inspect_process(int process_id, RunningUnit& unit) {
   const std::string executable = read_task_link(process_id, "exe");
-  if (executable.empty()) return;
+  // With KillMode=process, the supervisor of an earlier adoption may still trace a job.
+  if (executable.empty() || executable.ends_with("/tocsin-supervisor")) return;
   unit.executables.insert(executable);
   for (const MemoryMapping& mapping : read_memory_mappings(process_id))
     unit.uses_pam |= mapping.path.find("/libpam.so") != std::string::npos;

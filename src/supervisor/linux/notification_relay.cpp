@@ -105,6 +105,7 @@ NotificationRelay::NotificationRelay(bool has_service_manager, MainProcessProxy&
 std::vector<std::string> NotificationRelay::adapt_environment(
     std::vector<std::string> environment) const {
   std::erase(environment, "TOCSIN_FORKING=1");
+  std::erase(environment, "TOCSIN_RESTARTS_WITH_STORE=1");
   std::erase(environment, "TOCSIN_NOTIFY_ACCESS=main");
   std::erase_if(environment, [](const std::string& entry) {
     return entry.starts_with("TOCSIN_KILL_") || entry.starts_with("TOCSIN_PID_FILE=");
@@ -118,13 +119,16 @@ std::vector<std::string> NotificationRelay::adapt_environment(
 }
 
 void NotificationRelay::relay_messages(bool is_restarting,
-                                       const std::function<bool(int)>& is_main_process) {
+                                       const std::function<bool(int)>& is_main_process,
+                                       const std::function<bool(int)>& is_private_listener) {
   for (int count = 0; count < kMaxBatchCount && socket_.is_valid(); ++count) {
-    const std::optional<Notification> notification = receive_notification(socket_.get());
+    std::optional<Notification> notification = receive_notification(socket_.get());
     if (!notification) return;
     // Anyone can send to an abstract socket. A task of the service may have changed its user.
+    // The main process may just have been reaped.
     const ucred& sender = notification->sender;
-    if (sender.uid != geteuid() && !is_unreaped_task(sender.pid)) continue;
+    if (sender.uid != geteuid() && !is_unreaped_task(sender.pid) && !is_main_process(sender.pid))
+      continue;
     has_received_main_id_ |= notification->text.find("MAINPID=") != std::string::npos;
     if (accepts_only_main_ && !is_main_process(sender.pid) &&
         (sender.pid == 0 || sender.pid != announced_main_id_)) {
@@ -138,9 +142,20 @@ void NotificationRelay::relay_messages(bool is_restarting,
       return line.starts_with("MAINPID") || (is_restarting && line == "STOPPING=1");
     });
     has_announced_stop_ |= std::ranges::count(lines, "STOPPING=1") != 0;
+    // The unit's next run has another private port, so it must bind again.
+    std::erase_if(notification->descriptors, [&](const FileDescriptor& descriptor) {
+      return is_private_listener(descriptor.get());
+    });
+    has_changed_store_ |=
+        std::ranges::count(
+            lines, notification->descriptors.empty() ? "FDSTOREREMOVE=1" : "FDSTORE=1") != 0;
     if (!lines.empty())
       send_message(fmt::to_string(fmt::join(lines, "\n")), notification->descriptors);
   }
+}
+
+bool NotificationRelay::needs_unit_restart() const {
+  return has_changed_store_ && std::getenv("TOCSIN_RESTARTS_WITH_STORE") != nullptr;
 }
 
 void NotificationRelay::notify_readiness() const {

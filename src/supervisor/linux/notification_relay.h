@@ -27,7 +27,12 @@ class NotificationRelay {
   // Call it before reaping tasks, while each sender can still be identified. The manager sees only
   // one sender, so the relay applies the service's NotifyAccess=: with TOCSIN_NOTIFY_ACCESS=main it
   // accepts only processes that satisfy is_main_process or that these have named in MAINPID=.
-  void relay_messages(bool is_restarting, const std::function<bool(int)>& is_main_process);
+  // Descriptors that satisfy is_private_listener are not passed on.
+  void relay_messages(bool is_restarting, const std::function<bool(int)>& is_main_process,
+                      const std::function<bool(int)>& is_private_listener);
+  // True if the service has changed the manager's descriptor store, and
+  // TOCSIN_RESTARTS_WITH_STORE=1 states that the manager restarts it with that store after a crash.
+  [[nodiscard]] bool needs_unit_restart() const;
   // Does nothing after the service has sent MAINPID=, unless TOCSIN_FORKING=1 states Type=forking.
   void notify_readiness() const;
   // While this is called repeatedly, neither the unit's start nor its watchdog times out.
@@ -53,6 +58,7 @@ class NotificationRelay {
   int announced_main_id_ = 0;  // From the latest accepted "MAINPID=...".
   bool has_received_main_id_ = false;
   bool has_announced_stop_ = false;
+  bool has_changed_store_ = false;
   FileDescriptor extension_socket_;
   std::optional<TimePoint> first_extension_time_;
   TimePoint next_extension_time_;

@@ -200,15 +200,36 @@ void ServiceProcesses::handle_main_end(const ProcessEnd& end, bool was_server) {
   main_end_.reset();
 }
 
-void ServiceProcesses::apply_pid_file() {
-  if (pid_file_path_.empty() || pid_file_root_id_ != 0 || !has_daemonised_ || !has_listened_ ||
-      main_end_ || is_terminating_)
-    return;
+int ServiceProcesses::read_pid_file() const {
+  if (pid_file_path_.empty() || !has_daemonised_ || !has_listened_) return 0;
   const Result<Bytes> text =
       open_regular_file(pid_file_path_).and_then([](const FileDescriptor& file) {
         return read_open_file(file.get(), 0, /*max_bytes=*/32);
       });
-  const int process_id = std::atoi(text.value_or("").c_str());
+  return std::atoi(text.value_or("").c_str());
+}
+
+void ServiceProcesses::apply_pid_file() {
+  if (pid_file_root_id_ == 0) appoint_main_process(read_pid_file());
+}
+
+// A reload command may signal $MAINPID once to start a successor, and again to end the old process.
+// So only a stop passes to the successor of a main process that still runs and is no wrapper.
+void ServiceProcesses::update_main_process(const ReceivedSignal& signal) {
+  apply_pid_file();
+  const int process_id = task_ids_.contains(announced_id_) ? announced_id_ : read_pid_file();
+  if (signal.is_broadcast || process_id == 0 || process_id == main_id_) return;
+  const bool replaces_wrapper = process_id == announced_id_ && find_server_branch(main_id_) != 0 &&
+                                (process_id == server_id_ || find_server_branch(process_id) != 0);
+  const bool is_stop =
+      signal.is_from_manager
+          ? signal.number == SIGTERM || signal.number == SIGINT || signal.number == SIGQUIT
+          : read_stop_command_state() == StopCommandState::Running;
+  if (replaces_wrapper || is_stop) appoint_main_process(process_id);
+}
+
+void ServiceProcesses::appoint_main_process(int process_id) {
+  if (main_end_ || is_terminating_) return;
   if (!task_ids_.contains(process_id) || !is_process(process_id)) return;
   main_id_ = process_id;
   main_executable_ = read_task_link(main_id_, "exe");

@@ -37,7 +37,9 @@ class ServiceProcesses {
   void set_timer_limit(Duration limit) { stall_detector_.set_timer_limit(limit); }
   // The process that this file names becomes the main one, once the command has daemonised.
   void set_pid_file(std::string path) { pid_file_path_ = std::move(path); }
-  void apply_pid_file();
+  // Call it before forward_signal, so that the signal reaches the process that systemd would take
+  // for the main one, by PIDFile= or MAINPID=.
+  void update_main_process(const ReceivedSignal& signal);
   void observe_exec(int process_id);
   // Call after a bind, and before a listen.
   void observe_socket(int process_id, int socket, bool is_listen_call);
@@ -114,6 +116,9 @@ class ServiceProcesses {
   };
 
   [[nodiscard]] HeldSockets inspect_sockets(int process_id) const;
+  [[nodiscard]] int read_pid_file() const;
+  void apply_pid_file();
+  void appoint_main_process(int process_id);
   void record_server_identity();
   void handle_main_end(const ProcessEnd& end, bool was_server);
   void handle_crash();
@@ -136,7 +141,7 @@ class ServiceProcesses {
   ListenerWatch watch_;
   ListenerWatch extra_watch_;  // The listeners after the first.
   std::string pid_file_path_;
-  int pid_file_root_id_ = 0;  // The topmost ancestor of that file's process, once it is applied.
+  int pid_file_root_id_ = 0;  // The topmost ancestor of the process of appoint_main_process.
 
   int main_id_ = 0;    // 0 if there is none.
   int server_id_ = 0;  // Likewise.

@@ -162,7 +162,7 @@ void ServiceRun::report_listener_change() {
 }
 
 void ServiceRun::forward_signal(const ReceivedSignal& signal) {
-  processes_.apply_pid_file();
+  processes_.update_main_process(signal);
   // A service that reads its signals from a descriptor has no signal-delivery stop.
   const std::uint64_t blocked_signals = read_signal_set(processes_.get_main_id(), "SigBlk");
   if (is_ready_ && can_request_reload(signal.number) &&
@@ -406,6 +406,12 @@ std::vector<FileDescriptor> ServiceRun::release_sockets() {
     return has_peeked_ && !is_listening_socket(socket.get());
   });
   return std::move(retained_sockets_);
+}
+
+bool ServiceRun::is_private_listener(int socket) {
+  sockaddr peer{};
+  socklen_t length = sizeof(peer);
+  return port_.is_private_socket(socket) && getpeername(socket, &peer, &length) != 0;
 }
 
 void ServiceRun::retain_sockets(int task_id, int process_id) {

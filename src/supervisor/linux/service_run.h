@@ -91,6 +91,8 @@ class ServiceRun {
   // Returns duplicates of the service's private TCP sockets. Call it just before the destructor.
   [[nodiscard]] std::vector<FileDescriptor> release_sockets();
 
+  // True for an unconnected socket at a private port.
+  [[nodiscard]] bool is_private_listener(int socket);
   [[nodiscard]] const std::optional<ServiceEnd>& get_end() const { return end_; }
   // The end of a run whose remaining processes are about to be killed.
   [[nodiscard]] ServiceEnd get_main_end() const;

@@ -173,9 +173,12 @@ class Supervisor {
   }
 
   void relay_notifications() {
-    notifications_.relay_messages(is_restarting_, [this](int process_id) {
-      return run_ && run_->get_processes().is_main_or_server(process_id);
-    });
+    notifications_.relay_messages(
+        is_restarting_,
+        [this](int process_id) {
+          return run_ && run_->get_processes().is_main_or_server(process_id);
+        },
+        [this](int socket) { return run_ && run_->is_private_listener(socket); });
     if (run_ && !is_isolated_)
       run_->get_processes().set_announced_process(notifications_.get_announced_main_id());
   }
@@ -294,7 +297,8 @@ class Supervisor {
     if (can_release_processes()) {
       if (must_wait_for_listener()) return run_->postpone_termination(kStopCommandPollInterval);
       const ServiceEnd end = select_unit_end(run_->get_main_end());
-      if (!run_->get_processes().has_listener()) link_.report_stop(end.reason);
+      link_.report_event(
+          ServiceStop{end.reason, /*is_partial=*/run_->get_processes().has_listener()});
       release_processes();
       return proxy_.request_exit(end.exit_status, end.signal_number);
     }
@@ -377,6 +381,8 @@ class Supervisor {
 
   void report_run_event(const ServiceEvent& event) {
     if (!is_restarting_ || !is_state_event(event)) link_.report_event(event);
+    if (is_released_ && std::holds_alternative<RunningService>(event))
+      link_.report_event(ServiceStop{"the unit's main process has ended", /*is_partial=*/true});
   }
 
   void handle_request(SupervisorSettings& settings) {
@@ -441,7 +447,9 @@ class Supervisor {
     // The service manager expects the unit to end after its own signal, such as a watchdog's.
     const bool was_signalled = std::exchange(forwarded_signals_, {}).contains(end.signal_number);
     is_stopping_ |= notifications_.has_announced_stop();
-    if (!is_spawned() && (is_stopping_ || was_signalled || !end.was_ready || !end.has_crashed)) {
+    const bool needs_unit_restart = end.signal_number != 0 && notifications_.needs_unit_restart();
+    if (!is_spawned() && (is_stopping_ || was_signalled || needs_unit_restart || !end.was_ready ||
+                          !end.has_crashed)) {
       if (end.exit_status != 0) print_diagnostic("tocsin exec: " + end.reason);
       const ServiceEnd unit_end = select_unit_end(end);
       result_ = unit_end.exit_status;

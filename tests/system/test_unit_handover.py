@@ -1,0 +1,149 @@
+"""An adopted service passes its main process's role, or its descriptors, to another process."""
+
+import os
+
+import pytest
+
+from harness.cluster import wait_until
+from tests.system.systemd_host import create_systemd_host
+from tests.system.test_unit_writes import (
+    REQUEST_SCRIPT,
+    adopt_store,
+    kill_and_wait_for_restart,
+    read_state_file,
+    send_request,
+)
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="the units run as several users")
+
+NOTIFYING_SOURCE = """
+systemd = ctypes.CDLL("libsystemd.so.0")
+def store_descriptor(descriptor):
+    systemd.sd_pid_notify_with_fds(0, 0, b"FDSTORE=1", (ctypes.c_int * 1)(descriptor), 1)
+"""
+ANNOUNCING_SOURCE = """
+signal.signal(signal.SIGHUP, lambda *_: pathlib.Path("reloaded").write_text("yes"))
+listener = socket.create_server(("127.0.0.1", 7000))
+systemd.sd_notify(0, b"READY=1\\nMAINPID=%d" % main_pid)
+serve_clients(records.append, listener)
+"""
+# At SIGHUP it starts a successor, and runs on without its listener.
+SUCCESSOR_SOURCE = """
+import select
+def fork_daemon():
+    if daemon_pid := os.fork():
+        pathlib.Path("store.pid").write_text(str(daemon_pid))
+        os._exit(0)
+    os.setsid()
+    return os.getpid()
+
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGHUP, signal.SIGTERM])
+listener = socket.create_server(("127.0.0.1", 7000))
+if systemd.sd_notify(0, b"READY=1") <= 0:
+    main_pid = fork_daemon()
+while signal.SIGTERM not in signal.sigpending():
+    if signal.sigtimedwait([signal.SIGHUP], 0):
+        if os.fork():
+            os.wait()
+            systemd.sd_notify(0, b"MAINPID=" + open("store.pid", "rb").read())
+            listener.close()
+            pathlib.Path("reloaded").write_text("yes")
+            signal.sigwait([signal.SIGTERM])
+            os._exit(0)
+        main_pid = fork_daemon()
+    if select.select([listener], [], [], 0.05)[0]:
+        with listener.accept()[0] as client:
+            records.append(client.recv(64).replace(b"ping", b""))
+            client.sendall(b"%d" % main_pid)
+save_and_exit(0.3)
+"""
+# It changes its user. At the record "replace" it announces a successor and is killed.
+OTHER_USER_SOURCE = """
+os.setuid(33)
+listener = socket.create_server(("127.0.0.1", 7000))
+sender = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
+sender.connect(os.environ["NOTIFY_SOCKET"].replace("@", "\\0"))
+sender.send(b"READY=1")
+def replace_process():
+    global main_pid
+    if successor_pid := os.fork():
+        sender.send(b"MAINPID=%d" % successor_pid)
+        os.kill(main_pid, signal.SIGTERM)
+    while os.getppid() == main_pid:
+        time.sleep(0.01)
+    main_pid = os.getpid()
+serve_clients(lambda record: record == b"replace" and replace_process(), listener)
+"""
+STORED_LISTENER_SOURCE = """
+if systemd.sd_listen_fds(0) > 0:
+    listener = socket.socket(fileno=3)
+else:
+    listener = socket.create_server(("127.0.0.1", 7000))
+    store_descriptor(listener.fileno())
+listener.setblocking(True)
+systemd.sd_notify(0, b"READY=1")
+serve_clients(records.append, listener)
+"""
+STORED_STATE_SOURCE = """
+state = 3
+if systemd.sd_listen_fds(0) <= 0:
+    store_descriptor(state := os.memfd_create("state"))
+pathlib.Path("loaded").write_bytes(os.pread(state, 64, 0))
+listener = socket.create_server(("127.0.0.1", 7000))
+systemd.sd_notify(0, b"READY=1")
+serve_clients(lambda record: os.write(state, record), listener)
+"""
+STORE_SETTINGS = "Type=notify\nFileDescriptorStoreMax=1"
+RELOAD_SETTINGS = """ExecReload=/bin/kill -HUP $MAINPID
+ExecReload=timeout 20 sh -c 'until test -s reloaded; do sleep 0.1; done'
+"""
+
+
+@pytest.fixture
+def host(package_path, tmp_path):
+    with create_systemd_host(package_path, tmp_path) as systemd_host:
+        systemd_host.write_file("/opt/request.sh", REQUEST_SCRIPT)
+        yield systemd_host
+
+
+def test_reload_reaches_the_announced_process_below_a_wrapper(host):
+    settings = "Type=notify\nNotifyAccess=all\nExecReload=/bin/kill -HUP $MAINPID\nExecStart=\n"
+    settings += "ExecStart=sh -c 'python3 /opt/server.py; echo ended'"
+    main_pid = adopt_store(host, NOTIFYING_SOURCE + ANNOUNCING_SOURCE, settings)
+    host.run_shell("systemctl reload store")
+    wait_until(lambda: read_state_file(host, "reloaded") or not send_request(host, "ping"))
+    assert send_request(host, "ping") == main_pid
+
+
+@pytest.mark.parametrize(
+    "settings",
+    ["Type=notify", "Type=forking\nPIDFile=/var/lib/store/store.pid"],
+    ids=["announcement", "pid_file"],
+)
+def test_stop_reaches_the_successor_of_a_draining_main_process(host, settings):
+    settings = f"{RELOAD_SETTINGS}KillMode=mixed\n{settings}"
+    main_pid = adopt_store(host, NOTIFYING_SOURCE + SUCCESSOR_SOURCE, settings)
+    host.run_shell("systemctl reload store")
+    assert send_request(host, ",next") not in ("", main_pid)
+    host.run_shell("systemctl stop store")
+    assert read_state_file(host) == "parcel,next"
+
+
+def test_main_process_of_another_user_announces_its_successor_just_before_its_end(host):
+    settings = "User=root\nType=notify\nKillMode=mixed\nRestart=no"
+    adopt_store(host, OTHER_USER_SOURCE, settings)
+    for _ in range(100):
+        assert send_request(host, "replace")
+
+
+def test_service_that_stores_its_listener_serves_after_a_restart(host):
+    main_pid = adopt_store(host, NOTIFYING_SOURCE + STORED_LISTENER_SOURCE, STORE_SETTINGS)
+    host.run_shell("systemctl restart store")
+    wait_until(lambda: send_request(host, "ping") not in ("", main_pid))
+
+
+def test_service_gets_its_stored_state_after_a_crash(host):
+    adopt_store(host, NOTIFYING_SOURCE + STORED_STATE_SOURCE, STORE_SETTINGS)
+    for _ in range(2):
+        kill_and_wait_for_restart(host, send_request(host, "ping"), "SEGV")
+        assert read_state_file(host, "loaded") == "parcel"
