@@ -134,6 +134,7 @@ Result<std::vector<std::string>> list_dependent_units(const std::string& unit_na
       std::erase(name, '"');
       for (std::size_t offset = 0; (offset = name.find("\\\\", offset)) != std::string::npos;)
         name.erase(offset++, 1);
+      if (name.starts_with("tocsin-stop-record@")) continue;  // The drop-in file starts it.
       if (std::ranges::count(names, name) == 0 && run_systemctl({"is-active", "--", name}))
         names.push_back(std::move(name));
     }
