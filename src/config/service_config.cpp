@@ -274,6 +274,7 @@ ServiceConfig read_service_config(TableReader& reader) {
     service.supervisor.replica.extra_listeners.push_back(
         {listener.protocol, listener.backend_port, listener.uses_tls, listener.service_port});
   }
+  service.supervisor.expects_proxy_header = sends_proxy_header(service.guard);
   service.supervisor.accepts_ipv6_clients =
       service.guard.client_address == ClientAddressMode::Transparent &&
       std::ranges::any_of(list_service_ports(service), [](const ServicePort& port) {

@@ -37,6 +37,7 @@ struct SupervisorSettings {
   std::uint16_t service_port = 0;
   // A transparent guard has an IPv6 listener, and connects to ::1 for its clients.
   bool accepts_ipv6_clients = false;
+  bool expects_proxy_header = false;  // The guard starts each connection with one.
   // A transparent guard has a UDP listener; see PacketInfoTranslator.
   bool translates_packet_info = false;
   // Linux: the agent's data directory, for InstanceLock. The agent fills this in.

@@ -102,7 +102,8 @@ def fetch_reply(
     host, request=b"request", protocol="tcp", address="127.0.0.1", timeout_seconds=TIMEOUT_SECONDS
 ):
     kind = socket.SOCK_STREAM if protocol == "tcp" else socket.SOCK_DGRAM
-    with socket.socket(type=kind) as client, contextlib.suppress(OSError):
+    family = socket.AF_INET6 if ":" in address else socket.AF_INET
+    with socket.socket(family, kind) as client, contextlib.suppress(OSError):
         client.settimeout(timeout_seconds)
         client.connect((address, host.port))
         client.send(request)
@@ -208,20 +209,61 @@ def fetch_ipv6_reply(host):
         return client.recv(100).decode()
 
 
-@pytest.mark.parametrize("address", ["::1", pytest.param("::", marks=KNOWN_ISSUE)])
+@pytest.mark.parametrize("address", ["::1", "::"])
 def test_later_ipv6_socket_sees_an_ipv6_peer(start_service, address):
     host = start_service(PEER_SOURCE, "127.0.0.3", address, address="[::]")
     assert fetch_ipv6_reply(host) == f"{address} ::1"
     assert fetch_reply(host, address="127.0.0.3") == "127.0.0.3 127.0.0.1"
 
 
-@KNOWN_ISSUE
 def test_plain_guard_selects_the_ipv6_wildcard_beside_a_first_ipv4_one(start_service):
     host = start_service(PEER_SOURCE, "0.0.0.0", "::", address="[::]")
     assert fetch_ipv6_reply(host).split()[0] == "::"
 
 
+def fetch_proxied_ipv6_reply(start_service):
+    source = PEER_SOURCE.replace("client.recv(100)", 'while client.recv(1) not in b"t": pass')
+    host = start_service(source, "0.0.0.0", "::", address="[::]", client_address="proxy-v1")
+    return fetch_ipv6_reply(host)
+
+
+def test_proxy_header_of_an_ipv6_client_comes_from_the_trusted_address(start_service):
+    assert fetch_proxied_ipv6_reply(start_service).split()[1] == "127.0.0.1"
+
+
 @KNOWN_ISSUE
+def test_proxied_client_reaches_the_ipv6_wildcard_beside_a_first_ipv4_one(start_service):
+    assert fetch_proxied_ipv6_reply(start_service).split()[0] == "::"
+
+
+# Like PEER_SOURCE for UDP.
+DATAGRAM_PEER_SOURCE = """
+import select, socket, sys
+addresses = {}
+for address in sys.argv[1:]:
+    server = socket.socket(socket.AF_INET6 if ":" in address else socket.AF_INET, socket.SOCK_DGRAM)
+    if ":" in address:
+        server.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, 1)
+    server.bind((address, 8000))
+    addresses[server] = address
+while server := select.select(addresses, [], [])[0][0]:
+    peer = server.recvfrom(100)[1]
+    server.sendto(f"{addresses[server]} {peer[0]}".encode(), peer)
+"""
+
+
+@pytest.mark.parametrize("has_ipv6_backend", [False, True])
+def test_datagram_keeps_its_address_family(start_service, has_ipv6_backend):
+    settings = {"protocol": "udp", "address": "[::]"}
+    if has_ipv6_backend:
+        with socket.socket(socket.AF_INET6, socket.SOCK_DGRAM) as reservation:
+            reservation.bind(("::1", 0))
+            settings["backend"] = f"[::1]:{reservation.getsockname()[1]}"
+    host = start_service(DATAGRAM_PEER_SOURCE, "0.0.0.0", "::", **settings)
+    for address, expected in [("::1", ":: ::1"), ("127.0.0.1", "0.0.0.0 127.0.0.1")]:
+        wait_until(lambda: fetch_reply(host, b"request", "udp", address, 1) == expected)
+
+
 def test_ipv6_backend_selects_the_socket_of_the_destination(start_service):
     with socket.create_server(("::1", 0), family=socket.AF_INET6) as reservation:
         backend = f"[::1]:{reservation.getsockname()[1]}"

@@ -126,11 +126,11 @@ def test_client_of_an_unbound_address_reaches_no_socket(host):
         assert_sockets(host, {bound_address: names[-1], "127.0.0.1": "127.0.0.1"})
 
 
-def test_wildcard_gets_the_clients_of_addresses_without_a_socket(host, mode):
+def test_wildcard_gets_the_clients_of_addresses_without_a_socket(host):
     restart_server(host, ["127.0.0.1", "dual"])
     assert_sockets(host, {"127.0.0.1": "127.0.0.1"} | dict.fromkeys(PUBLIC_ADDRESSES, "dual"))
     restart_server(host, ["127.0.0.1", "::1", "0.0.0.0", "::"])
-    assert_sockets(host, {"::1": "127.0.0.1" if mode == "plain" else "::1"})
+    assert_sockets(host, {"::1": "::1"})
     assert_sockets(host, {"2001:db8::3": "::", "192.0.2.3": "0.0.0.0"})
 
 
@@ -139,10 +139,10 @@ def test_service_with_only_a_loopback_socket_gets_every_client(host):
     assert_sockets(host, {SERVER_ADDRESS: "127.0.0.1", "192.0.2.3": "127.0.0.1"})
 
 
-def test_ipv4_socket_stands_for_its_ipv6_equivalent_behind_a_plain_guard(host, mode):
+def test_ipv6_client_reaches_the_ipv6_equivalent_of_a_first_ipv4_socket(host):
     for names, address in [(["127.0.0.1", "::1"], "::1"), (["0.0.0.0", "::"], "2001:db8::1")]:
         restart_server(host, names)
-        assert_sockets(host, {address: names[0] if mode == "plain" else names[1]})
+        assert_sockets(host, {address: names[1]})
 
 
 def test_broadcast_reaches_the_socket_of_its_destination(host):

@@ -25,7 +25,7 @@ RouteMatch match_route(const ServiceRoute& route, const asio::ip::address& desti
   return route.is_dual_stack ? RouteMatch::DualStack : RouteMatch::OtherFamily;
 }
 
-// Without `transparent`, an IPv6 socket sees the peer ::ffff:127.0.0.1, which a service's rules for
+// An IPv6 socket with an IPv4 back end sees the peer ::ffff:127.0.0.1, which a service's rules for
 // 127.0.0.1 may not match. So a first socket at 0.0.0.0 or 127.0.0.1 stands for "::" or ::1.
 bool has_ipv4_default(std::span<const ServiceRoute> routes, const SocketAddress& default_backend,
                       const asio::ip::address& address) {
@@ -73,7 +73,8 @@ std::optional<SocketAddress> select_route(std::span<const ServiceRoute> routes,
                           is_wildcard_listener && !destination.is_unspecified();
   if (!has_open_socket && (has_closed_socket || is_unbound)) return std::nullopt;
   if (best_route == nullptr ||
-      has_ipv4_default(routes, default_backend, best_route->public_address))
+      (best_route->backend.address().is_v4() &&
+       has_ipv4_default(routes, default_backend, best_route->public_address)))
     return default_backend;
   return best_route->backend;
 }

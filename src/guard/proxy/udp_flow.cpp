@@ -137,14 +137,19 @@ Result<> UdpFlow::open_backend() {
         !addresses_.group.is_unspecified() && has_exact_route(get_routes(), addresses_.group);
     backend_address_ = select_backend_address(has_group_socket ? addresses_.group
                                                                : unmap_address(addresses_.local));
+    if (backend_.is_open() && backend_address_ &&
+        get_local_address(backend_.get_descriptor()).protocol() != backend_address_->protocol())
+      close_backend();
   }
   if (backend_.is_open()) return {};
   default_address_ = get_backend_address();
   const bool is_transparent = service_.settings.client_address == ClientAddressMode::Transparent;
   const SocketAddress& client = inspector_.get_session().client;
+  asio::ip::address source = (is_transparent ? client : default_address_).address();
+  if (backend_address_ && backend_address_->protocol() != default_address_.protocol())
+    source = asio::ip::make_address(backend_address_->address().is_v6() ? "::1" : "127.0.0.1");
   overflow_count_ = 0;
-  return service_.resources.source_ports
-      .open_socket(client, (is_transparent ? client : default_address_).address(), is_transparent)
+  return service_.resources.source_ports.open_socket(client, source, is_transparent)
       .and_then([this](FileDescriptor descriptor) {
         return backend_.open(std::move(descriptor), EventLoop::Trigger::WhileReadable);
       });

@@ -30,6 +30,12 @@ bool has_only_source_rule() {
   return is_routed_locally(client, loopback) && !is_loopback_output_routed_locally(client);
 }
 
+// With disable_ipv6, a bind to "::" still succeeds.
+bool has_ipv6_loopback() {
+  FileDescriptor probe;
+  return open_reservation(Protocol::Tcp, {"::1", 0}, /*reuses_address=*/false, probe) == 0;
+}
+
 }  // namespace
 
 PrivatePort::PrivatePort(Protocol protocol, const Endpoint& endpoint,
@@ -101,7 +107,7 @@ PrivatePort::Listener* PrivatePort::find_bound_listener(int socket) {
   for (Listener& listener : listeners_) {
     if (get_socket_protocol(socket) != listener.protocol) continue;
     if (*bound == listener.endpoint || (is_for_ipv6 && bound->port == listener.endpoint.port) ||
-        (listener.endpoint.address != "::1" && listener.find_requested_address(*bound)))
+        listener.find_requested_address(*bound))
       return &listener;
   }
   return nullptr;
@@ -109,7 +115,7 @@ PrivatePort::Listener* PrivatePort::find_bound_listener(int socket) {
 
 std::vector<PrivatePort::SocketRoute> PrivatePort::find_routes(int socket) const {
   const std::optional<Endpoint> bound = get_bound_endpoint(socket);
-  if (!bound || get_endpoint().address == "::1") return {};
+  if (!bound) return {};
   for (const Listener& listener : listeners_) {
     const auto requested = listener.find_requested_address(*bound);
     if (!requested || get_socket_protocol(socket) != listener.protocol) continue;
@@ -138,14 +144,29 @@ bool PrivatePort::lacks_udp_receiver(const BackendRoute& route) const {
          !reservations_->has_listener(Protocol::Udp, route.backend);
 }
 
+bool PrivatePort::can_keep_ipv6_family(const Listener& listener,
+                                       const std::string& requested_address) const {
+  return reservations_ != nullptr && !accepts_ipv6_clients_ && listener.is_endpoint_assigned &&
+         !listener.assigned_addresses.contains(requested_address) &&
+         (!expects_proxy_header_ || requested_address == "::1") && has_ipv6_loopback();
+}
+
 Endpoint PrivatePort::choose_endpoint(Listener& listener, const std::string& requested_address,
                                       int socket) const {
   const std::uint16_t port = listener.endpoint.port;
   const bool is_ipv6_only = requested_address == "::"
                                 ? is_ipv6_only_socket(socket)
                                 : requested_address.find(':') != std::string::npos;
-  if (reservations_ != nullptr && accepts_ipv6_clients_ && is_ipv6_only &&
-      !listener.ipv6_address.empty() && requested_address != listener.ipv6_address) {
+  const bool keeps_family = is_ipv6_only && can_keep_ipv6_family(listener, requested_address);
+  if (keeps_family && listener.ipv6_address.empty() && listener.endpoint.address != "::1" &&
+      reservations_->reserve_endpoint(listener.protocol, {"::1", port})) {
+    listener.ipv6_address = requested_address;
+  }
+  // getsockname hides another port only from a service whose port is translated.
+  const bool needs_ipv6_port = accepts_ipv6_clients_
+                                   ? is_ipv6_only && !listener.ipv6_address.empty()
+                                   : keeps_family && listener.service_port != port;
+  if (reservations_ != nullptr && needs_ipv6_port && requested_address != listener.ipv6_address) {
     auto& ports = listener.ipv6_ports;
     if (requested_address == "::") listener.is_wildcard_dual_stack = false;
     if (!ports.contains(requested_address) && ports.size() < kMaxBackendRouteCount) {
@@ -169,13 +190,6 @@ std::string PrivatePort::choose_address(Listener& listener, const std::string& r
                                         int socket) const {
   if (accepts_ipv6_clients_ && listener.ipv6_address.empty() &&
       requested_address.find(':') != std::string::npos) {
-    listener.ipv6_address = requested_address;
-  }
-  // At an IPv4 address it would see the peer ::ffff:127.0.0.1, which its rules may not match.
-  if (reservations_ != nullptr && listener.protocol == Protocol::Tcp &&
-      requested_address == "::1" && listener.ipv6_address.empty() &&
-      listener.is_endpoint_assigned && listener.endpoint.address != "::1" &&
-      !listener.assigned_addresses.contains(requested_address)) {
     listener.ipv6_address = requested_address;
   }
   if (requested_address == "::") listener.is_wildcard_dual_stack = !is_ipv6_only_socket(socket);
@@ -298,8 +312,9 @@ bool PrivatePort::handle_syscall(int task_id, int process_id, const Registers& r
           : bind_private_endpoint(socket.get(), assigned);
   listener->has_unobservable_socket |=
       is_live_udp && error_number == 0 && !reservations_->has_listener(Protocol::Udp, assigned);
-  listener->is_listening |=
-      listener->protocol == Protocol::Udp && error_number == 0 && is_private_socket(socket.get());
+  listener->is_listening |= listener->protocol == Protocol::Udp && error_number == 0 &&
+                            is_private_socket(socket.get()) &&
+                            (listener->is_endpoint_assigned || accepts_ipv6_clients_);
   skip_syscall(task_id, registers, -error_number);
   return true;
 }

@@ -31,6 +31,10 @@ class PrivatePort {
   // port of ::1. Call it before the first bind.
   void accept_ipv6_clients() { accepts_ipv6_clients_ = get_endpoint().address != "::1"; }
 
+  // The service trusts PROXY headers from the guard's IPv4 address, so IPv6 sockets that serve
+  // remote clients stay at IPv4 addresses. Call it before the first bind.
+  void expect_proxy_header() { expects_proxy_header_ = true; }
+
   // For a live service: reserves its endpoints, and binds only reserved ones. Call it after
   // accept_ipv6_clients. `reservations` must outlive this object.
   void reserve_endpoints(PortReservations& reservations);
@@ -96,6 +100,10 @@ class PrivatePort {
   [[nodiscard]] Listener* find_bound_listener(int socket);
   // Once all UDP sockets of `listener` are closed, the next one gets the endpoint, as at the start.
   void release_closed_addresses(Listener& listener) const;
+  // Whether a later IPv6-only socket behind a plain guard is bound to ::1. At an IPv4 address it
+  // would see the peer ::ffff:127.0.0.1, which its access rules may not match.
+  [[nodiscard]] bool can_keep_ipv6_family(const Listener& listener,
+                                          const std::string& requested_address) const;
   [[nodiscard]] std::string choose_address(Listener& listener, const std::string& requested_address,
                                            int socket) const;
   [[nodiscard]] Endpoint choose_endpoint(Listener& listener, const std::string& requested_address,
@@ -103,6 +111,7 @@ class PrivatePort {
 
   std::vector<Listener> listeners_;
   bool accepts_ipv6_clients_ = false;
+  bool expects_proxy_header_ = false;
   PortReservations* reservations_ = nullptr;
 };
 
