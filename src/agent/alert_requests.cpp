@@ -35,6 +35,7 @@ Json describe_routes(const Alert& alert) {
     routes.push_back({{"message_index", index},
                       {"connection_index", route.connection_index},
                       {"listener_index", route.listener_index},
+                      {"socket_index", route.socket_index},
                       {"is_replica_login", route.login_number != 0}});
   }
   return routes;

@@ -65,6 +65,7 @@ Result<> show_alert(const AlertOptions& options) {
       print_table(description.at("routes"), {{"MESSAGE", "message_index"},
                                              {"CONNECTION", "connection_index"},
                                              {"LISTENER", "listener_index"},
+                                             {"SOCKET", "socket_index"},
                                              {"REPLICA LOGIN", "is_replica_login"}});
     }
     if (!loaded.alert.layout.bindings.empty()) {

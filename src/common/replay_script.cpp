@@ -29,6 +29,10 @@ Result<> validate_routes(const std::vector<MessageRoute>& routes, const Session&
           "login_number={}",
           index, route.connection_index, route.listener_index, route.login_number);
     }
+    if (route.socket_index >= kMaxSocketCount) {
+      return make_error("message_index={} has an invalid socket_index={}", index,
+                        route.socket_index);
+    }
     if (route.tls.server_name.size() > kMaxTlsParameterBytes ||
         route.tls.application_protocol.size() > kMaxTlsParameterBytes) {
       return make_error("message_index={} has a TLS parameter over max_bytes={}", index,
@@ -89,6 +93,7 @@ std::size_t ScriptLayout::count_connections() const {
 
 bool ScriptLayout::has_extensions() const {
   return !std::ranges::all_of(routes, &TlsParameters::empty, &MessageRoute::tls) ||
+         std::ranges::any_of(routes, &MessageRoute::socket_index) ||
          std::ranges::any_of(bindings, [](const Binding& binding) {
            return binding.transform >= ValueTransform::Unescape;
          });
@@ -111,6 +116,7 @@ void normalise_routes(std::vector<MessageRoute>& routes) {
     route.connection_index = previous->connection_index;
     route.listener_index = previous->listener_index;
     route.tls = previous->tls;
+    route.socket_index = previous->socket_index;
     route.closes_connection |= std::exchange(previous->closes_connection, false);
   }
   if (!routes.empty()) routes.back().closes_connection = false;
@@ -119,6 +125,12 @@ void normalise_routes(std::vector<MessageRoute>& routes) {
 
 ReplayScript remove_tls_parameters(ReplayScript script) {
   for (MessageRoute& route : script.layout.routes) route.tls = {};
+  normalise_routes(script.layout.routes);
+  return script;
+}
+
+ReplayScript remove_socket_indices(ReplayScript script) {
+  for (MessageRoute& route : script.layout.routes) route.socket_index = 0;
   normalise_routes(script.layout.routes);
   return script;
 }

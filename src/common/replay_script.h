@@ -12,6 +12,7 @@ namespace tocsin {
 
 inline constexpr std::size_t kMaxScriptConnectionCount = 4;
 inline constexpr std::size_t kMaxListenerCount = 8;
+inline constexpr std::size_t kMaxSocketCount = (UINT8_MAX + 1) / kMaxListenerCount;
 // For a service with fewer than kMaxListenerCount listeners, this listener_index stands for the
 // port from which it last answered the previous connection, a UDP flow, as in TFTP.
 inline constexpr std::uint8_t kReplyPortListenerIndex = kMaxListenerCount - 1;
@@ -37,6 +38,9 @@ struct MessageRoute {
   // own replica login.
   std::uint8_t login_number = 0;
   TlsParameters tls;  // The same for all messages of a connection.
+  // Selects among the service's open sockets of the listener's port, in the order of their binds,
+  // because addresses differ between hosts. The same for all messages of a connection.
+  std::uint8_t socket_index = 0;
 
   bool operator==(const MessageRoute&) const = default;
 };
@@ -108,7 +112,8 @@ struct ScriptLayout {
     return routes.empty() ? MessageRoute() : routes.at(message_index);
   }
   [[nodiscard]] std::size_t count_connections() const;
-  // Whether it has TLS parameters or a transform that version 2 of the alert format lacks.
+  // Whether it has TLS parameters, a socket_index or a transform that version 2 of the alert format
+  // lacks.
   [[nodiscard]] bool has_extensions() const;
   bool operator==(const ScriptLayout&) const = default;
 };
@@ -137,6 +142,7 @@ struct ReplayScript {
 void normalise_routes(std::vector<MessageRoute>& routes);
 
 [[nodiscard]] ReplayScript remove_tls_parameters(ReplayScript script);
+[[nodiscard]] ReplayScript remove_socket_indices(ReplayScript script);
 // Returns the messages whose entry in is_kept is true, without the bindings to the others' replies.
 [[nodiscard]] ReplayScript select_messages(const ReplayScript& script,
                                            const std::vector<bool>& is_kept);
@@ -153,7 +159,8 @@ void replace_bytes(ReplayScript& script, std::size_t message_index, std::size_t 
 
 // The parts of an alert's encoding. Integers are big-endian.
 //   messages: u32 count, then u32 length and the bytes of each
-//   layout:   u16 count, then the four u8 members of each route
+//   layout:   u16 count, then the first four u8 members of each route, where the second is
+//             listener_index + kMaxListenerCount * socket_index
 //             u16 count, then for each binding u16 message_index, u32 offset, u16 length,
 //             u16 source_message_index, the members of the locator, u8 transform,
 //             u8 login_number

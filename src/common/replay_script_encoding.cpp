@@ -43,7 +43,11 @@ Binding parse_binding(ByteView bytes) {
 Result<MessageRoute> parse_route(ByteView bytes) {
   const auto get_byte = [&](std::size_t index) { return static_cast<std::uint8_t>(bytes[index]); };
   if (get_byte(2) > 1) return make_error("closes_connection={} is not 0 or 1", get_byte(2));
-  return MessageRoute{get_byte(0), get_byte(1), get_byte(2) != 0, get_byte(3)};
+  return MessageRoute{.connection_index = get_byte(0),
+                      .listener_index = static_cast<std::uint8_t>(get_byte(1) % kMaxListenerCount),
+                      .closes_connection = get_byte(2) != 0,
+                      .login_number = get_byte(3),
+                      .socket_index = static_cast<std::uint8_t>(get_byte(1) / kMaxListenerCount)};
 }
 
 }  // namespace
@@ -86,7 +90,8 @@ void append_layout(Bytes& output, const ScriptLayout& layout) {
   append_big_endian(output, static_cast<std::uint16_t>(layout.routes.size()));
   for (const MessageRoute& route : layout.routes) {
     append_big_endian(output, route.connection_index);
-    append_big_endian(output, route.listener_index);
+    append_big_endian<std::uint8_t>(output,
+                                    route.listener_index + kMaxListenerCount * route.socket_index);
     append_big_endian(output, static_cast<std::uint8_t>(route.closes_connection));
     append_big_endian(output, route.login_number);
   }

@@ -80,6 +80,15 @@ std::vector<Candidate> list_candidates(const std::shared_ptr<const ObservedSessi
     candidates.push_back({select_head_and_tail(scripts.front()), session, false});
   for (ReplayScript& script : scripts)
     candidates.push_back({std::move(script), session, !session->is_truncated});
+  std::vector<Candidate> first_socket_forms;
+  for (const Candidate& candidate : candidates) {
+    if (std::ranges::any_of(candidate.script.layout.routes, &MessageRoute::socket_index))
+      first_socket_forms.push_back({.script = remove_socket_indices(candidate.script),
+                                    .session = session,
+                                    .is_complete = candidate.is_complete,
+                                    .has_other_socket = true});
+  }
+  candidates.insert(candidates.begin(), first_socket_forms.begin(), first_socket_forms.end());
   return candidates;
 }
 

@@ -17,10 +17,12 @@ struct Candidate {
   bool is_complete = true;           // It holds every byte that the client sent.
   bool names_program = false;        // It is replayed even if other sessions explain every event.
   bool has_guessed_sources = false;  // It is replayed although the session has been examined.
+  bool has_other_socket = false;     // It goes to the first socket, which the session did not use.
 };
 
 // Returns the forms of list_replay_scripts. If the session is long or has a gap, they are preceded
-// by its last request alone, and by its first and last few requests.
+// by its last request alone, and by its first and last few requests. Their forms for the first
+// socket come first, as in list_scripts_with_first_socket.
 [[nodiscard]] std::vector<Candidate> list_candidates(
     const std::shared_ptr<const ObservedSession>& session);
 

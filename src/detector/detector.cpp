@@ -183,14 +183,14 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
 
   void classify_session(JobKind kind, DetectionSource source, ObservedSession session,
                         WorkerPool::SessionHandler handler) {
-    const std::vector<ReplayScript> scripts = list_replay_scripts(session);
+    const std::vector<ReplayScript> scripts = list_scripts_with_first_socket(session);
     auto handle_result = [this, source, session = std::move(session),
                           handler = std::move(handler)](SessionResult result) {
       if (result.check.verdict == Verdict::Verified && !pool_.is_known_bug(result.check.bug)) {
         raise_alert(result.check.bug, session, source);
       } else if (result.check.verdict == Verdict::Verified && !session.is_truncated) {
         if (handlers_.on_variant)
-          handlers_.on_variant(result.check.bug, list_replay_scripts(session).front(),
+          handlers_.on_variant(result.check.bug, list_scripts_with_first_socket(session).front(),
                                source != DetectionSource::Screening);
         if (source != DetectionSource::Screening) report_known_bug(result.check.bug, session);
       }

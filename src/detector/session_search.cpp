@@ -68,7 +68,8 @@ void SessionSearch::add_candidates(const SessionList& sessions,
   for (std::size_t index = 0; index < sessions.size(); ++index) {
     for (Candidate& candidate : list_candidates(sessions[index])) {
       candidate.names_program = named.contains(sessions[index].get());
-      const bool is_last_form = candidate.is_complete && events_.count_events() == 0;
+      const bool is_last_form =
+          candidate.is_complete && !candidate.has_other_socket && events_.count_events() == 0;
       const std::size_t cost = 1 + candidate.script.messages.size() / kMessagesPerCostUnit;
       ordered_candidates.emplace((index + 1) * cost, std::move(candidate));
       if (is_last_form) break;

@@ -79,7 +79,8 @@ class ScreenedSession {
     Connection(ScreenerContext& context, std::uint64_t client_key,
                const screening_wire::Operation& operation)
         : socket(*context.replica, operation.listener_index(),
-                 {operation.server_name(), operation.application_protocol()}),
+                 {operation.server_name(), operation.application_protocol()},
+                 operation.socket_index()),
           scope{client_key, ++context.last_connection_id} {}
 
     ReplicaConnection socket;

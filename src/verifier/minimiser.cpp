@@ -178,8 +178,9 @@ std::optional<Observation> blank_unneeded_credential_bytes(Replayer& replayer,
 Observation drop_unneeded_messages(Replayer& replayer, Observation observation, TimePoint deadline,
                                    const std::function<bool(Observation)>& proves_same_bug) {
   // Without them the alert is also valid on hosts that have other names, or read only version 2.
-  if (const ReplayScript plain = remove_tls_parameters(observation.script);
-      plain != observation.script) {
+  for (const auto remove_extension : {remove_socket_indices, remove_tls_parameters}) {
+    const ReplayScript plain = remove_extension(observation.script);
+    if (plain == observation.script) continue;
     if (auto trial = run_connection_trial(replayer, plain, observation, proves_same_bug))
       observation = std::move(*trial);
   }

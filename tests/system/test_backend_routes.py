@@ -277,7 +277,6 @@ def test_client_waits_for_a_late_socket_at_the_first_start(start_service):
     assert fetch_reply(host, address="127.0.0.3", timeout_seconds=1) is None
 
 
-@KNOWN_ISSUE
 def test_replay_reaches_the_socket_of_its_session(start_service):
     source = THREADED_SOURCE.replace(
         "client.recv(100)", 'if client.recv(100) and address == "127.0.0.1": continue'

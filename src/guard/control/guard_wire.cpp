@@ -153,6 +153,7 @@ guard_wire::ObservedSession encode_message(const ObservedSession& session) {
   for (const Bytes& bytes : session.replies) message.add_replies(bytes);
   message.set_greeting(session.greeting);
   message.set_listener_index(session.listener_index);
+  message.set_socket_index(session.socket_index);
   message.set_server_name(session.tls.server_name);
   message.set_application_protocol(session.tls.application_protocol);
   message.set_is_closed(session.is_closed);
@@ -179,6 +180,7 @@ ObservedSession decode_message(const guard_wire::ObservedSession& message) {
           .greeting = message.greeting(),
           .sources = std::move(sources),
           .listener_index = static_cast<std::uint8_t>(message.listener_index() % kMaxListenerCount),
+          .socket_index = static_cast<std::uint8_t>(message.socket_index() % kMaxSocketCount),
           .tls = {message.server_name().substr(0, kMaxTlsParameterBytes),
                   message.application_protocol().substr(0, kMaxTlsParameterBytes)},
           .is_closed = message.is_closed(),

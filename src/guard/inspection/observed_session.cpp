@@ -13,8 +13,8 @@ void append_connection(ReplayScript& script, const ObservedSession& session, boo
   const auto start_message = [&](const Bytes& reply) {
     script.messages.emplace_back();
     script.recorded_replies.push_back(reply);
-    script.layout.routes.push_back(
-        {connection_index, session.listener_index, session.is_closed, 0, session.tls});
+    script.layout.routes.push_back({connection_index, session.listener_index, session.is_closed, 0,
+                                    session.tls, session.socket_index});
   };
   for (std::size_t index = 0; index < session.messages.size(); ++index) {
     if (index == 0) start_message(session.greeting);
@@ -57,6 +57,16 @@ std::vector<ReplayScript> list_replay_scripts(const ObservedSession& session) {
   if (ReplayScript merged = make_script(session, true); merged != scripts.front())
     scripts.push_back(std::move(merged));
   return scripts;
+}
+
+std::vector<ReplayScript> list_scripts_with_first_socket(const ObservedSession& session) {
+  std::vector<ReplayScript> scripts = list_replay_scripts(session);
+  if (std::ranges::none_of(scripts.front().layout.routes, &MessageRoute::socket_index))
+    return scripts;
+  std::vector<ReplayScript> result;
+  std::ranges::transform(scripts, std::back_inserter(result), remove_socket_indices);
+  std::ranges::move(scripts, std::back_inserter(result));
+  return result;
 }
 
 }  // namespace tocsin

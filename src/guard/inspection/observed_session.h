@@ -22,6 +22,7 @@ struct ObservedSession {
   // Other sessions from the client's address that this one seems to depend on, oldest first.
   std::vector<ObservedSession> sources;
   std::uint8_t listener_index = 0;
+  std::uint8_t socket_index = 0;  // See MessageRoute.
   TlsParameters tls;
   bool is_closed = false;
   Endpoint client;
@@ -35,5 +36,10 @@ struct ObservedSession {
 // received it, and for TCP also with unanswered messages merged. The session's own messages are the
 // last of each script.
 [[nodiscard]] std::vector<ReplayScript> list_replay_scripts(const ObservedSession& session);
+
+// The same, preceded by their forms for the first socket if those differ. Sockets usually share
+// their code, and only such a form can be traced.
+[[nodiscard]] std::vector<ReplayScript> list_scripts_with_first_socket(
+    const ObservedSession& session);
 
 }  // namespace tocsin

@@ -391,6 +391,7 @@ void SessionInspector::restart_history(TimePoint current_time) {
   has_discarded_input_ |= !session_->record.empty();
   const SessionLog::Handle next = context_.log.open_session(
       context_.next_session_id++, session_->client, current_time, session_->listener_index);
+  next->socket_index = session_->socket_index;
   next->tls = session_->tls;
   next->opening_flow = session_->opening_flow;
   context_.log.close_session(std::exchange(session_, next));

@@ -69,6 +69,7 @@ ObservedSession to_observed_session(const LoggedSession& session, bool uses_arch
   ObservedSession result{
       .session_id = session.session_id,
       .listener_index = session.opening_flow ? kReplyPortListenerIndex : session.listener_index,
+      .socket_index = session.socket_index,
       .tls = session.tls,
       .is_closed = session.retention != Retention::Open,
       .client = to_endpoint(session.client),
@@ -92,7 +93,9 @@ std::shared_ptr<const ObservedSession> copy_opening_flow(const LoggedSession& fl
   constexpr std::size_t kMaxDatagramCount = 4;
   const SessionView view = flow.record.get_view();
   if (view.frames.empty()) return nullptr;
-  ObservedSession result{.listener_index = flow.listener_index, .client = to_endpoint(flow.client)};
+  ObservedSession result{.listener_index = flow.listener_index,
+                         .socket_index = flow.socket_index,
+                         .client = to_endpoint(flow.client)};
   for (std::size_t index = view.frames.size() - std::min(view.frames.size(), kMaxDatagramCount);
        index < view.frames.size(); ++index) {
     const std::size_t offset = index == 0 ? 0 : view.frames[index - 1].end_offset;

@@ -42,6 +42,7 @@ struct LoggedSession {
   std::vector<std::uint64_t> source_ids;  // Each has this session in its reference_count.
   std::uint32_t reference_count = 0;
   std::uint8_t listener_index = 0;
+  std::uint8_t socket_index = 0;  // See MessageRoute.
   TlsParameters tls;
   Retention retention = Retention::Open;
   bool is_token_repeated = false;

@@ -96,15 +96,17 @@ std::span<const ServiceRoute> ClientSession::get_routes() const {
 }
 
 std::optional<SocketAddress> ClientSession::select_backend_address(
-    const asio::ip::address& destination) const {
+    const asio::ip::address& destination) {
   const std::span<const ServiceRoute> routes = get_routes();
   if (routes.empty()) return get_backend_address();
   const asio::ip::address listen_address =
       unmap_address(to_socket_address(get_listener().listen).value_or(SocketAddress()).address());
   const bool is_wildcard = listen_address.is_unspecified();
-  return select_route(routes, get_backend_address(), is_wildcard ? destination : listen_address,
-                      is_wildcard,
-                      service_.settings.client_address == ClientAddressMode::Transparent);
+  auto backend =
+      select_route(routes, get_backend_address(), is_wildcard ? destination : listen_address,
+                   is_wildcard, service_.settings.client_address == ClientAddressMode::Transparent);
+  if (backend) inspector_.get_session().socket_index = find_socket_index(routes, *backend);
+  return backend;
 }
 
 Result<FileDescriptor> ClientSession::connect_to_backend(

@@ -45,9 +45,10 @@ class ClientSession : private SessionInspector::Delegate {
   // These three require service_.backend.
   [[nodiscard]] SocketAddress get_backend_address() const;
   [[nodiscard]] std::span<const ServiceRoute> get_routes() const;
-  // Nothing if the service has no socket for clients of `destination`.
+  // Nothing if the service has no socket for clients of `destination`. Sets the socket_index of the
+  // logged session.
   [[nodiscard]] std::optional<SocketAddress> select_backend_address(
-      const asio::ip::address& destination) const;
+      const asio::ip::address& destination);
   [[nodiscard]] Result<FileDescriptor> connect_to_backend(
       const SocketAddress& backend, const std::optional<asio::ip::address>& public_address) const;
   // Whether the service may have restarted since the previous call, or since the session began.

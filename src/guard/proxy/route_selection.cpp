@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/replay_script.h"
+
 namespace tocsin {
 namespace {
 
@@ -77,6 +79,19 @@ std::optional<SocketAddress> select_route(std::span<const ServiceRoute> routes,
        has_ipv4_default(routes, default_backend, best_route->public_address)))
     return default_backend;
   return best_route->backend;
+}
+
+std::uint8_t find_socket_index(std::span<const ServiceRoute> routes, const SocketAddress& backend) {
+  std::vector<asio::ip::address> addresses;  // A dual-stack socket can have two routes.
+  for (const ServiceRoute& route : routes) {
+    if (route.is_closed || route.is_connected) continue;
+    const std::size_t index =
+        std::ranges::find(addresses, route.public_address) - addresses.begin();
+    if (index == kMaxSocketCount) break;
+    if (route.backend == backend) return static_cast<std::uint8_t>(index);
+    if (index == addresses.size()) addresses.push_back(route.public_address);
+  }
+  return 0;
 }
 
 }  // namespace tocsin

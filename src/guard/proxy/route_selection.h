@@ -30,4 +30,8 @@ struct ServiceRoute {
                                                         bool is_wildcard_listener,
                                                         bool is_transparent);
 
+// Returns MessageRoute::socket_index for the socket at `backend`, or 0 if it has none.
+[[nodiscard]] std::uint8_t find_socket_index(std::span<const ServiceRoute> routes,
+                                             const SocketAddress& backend);
+
 }  // namespace tocsin

@@ -150,6 +150,8 @@ TcpConnection::WaitReason TcpConnection::inspect_first_input() {
       get_inspector_wait_reason() != WaitReason::Gate) {
     return get_inspector_wait_reason();
   }
+  // Screening needs the session's socket_index.
+  if (service_.backend) std::ignore = update_backend_address();
   if (inspector_.needs_input()) inspector_.hold_input(client_.receive(get_buffer()));
   if (client_.has_input_ended()) inspector_.end_input();
   const TimePoint current_time = get_current_time();

@@ -100,9 +100,11 @@ void UdpFlow::abort_session() { group_.destroy_flow(addresses_); }
 // A new instance of the service has not seen the earlier datagrams, one of which may have killed
 // the old instance.
 void UdpFlow::follow_service_restart() {
-  if (!take_backend_change()) return;
-  close_backend();
-  inspector_.restart_history(last_activity_time_);
+  if (take_backend_change()) {
+    close_backend();
+    inspector_.restart_history(last_activity_time_);
+  }
+  update_backend_address();  // Screening needs the session's socket_index.
 }
 
 std::optional<Duration> UdpFlow::drop_expired_input() {
@@ -130,7 +132,7 @@ void UdpFlow::update_wait() {
   set_wait_reason(release_entry_.is_queued() ? WaitReason::Backend : get_inspector_wait_reason());
 }
 
-Result<> UdpFlow::open_backend() {
+void UdpFlow::update_backend_address() {
   if (service_.backend && (!backend_.is_open() || route_generation_ != service_.route_generation)) {
     route_generation_ = service_.route_generation;
     const bool has_group_socket =
@@ -141,6 +143,10 @@ Result<> UdpFlow::open_backend() {
         get_local_address(backend_.get_descriptor()).protocol() != backend_address_->protocol())
       close_backend();
   }
+}
+
+Result<> UdpFlow::open_backend() {
+  update_backend_address();
   if (backend_.is_open()) return {};
   default_address_ = get_backend_address();
   const bool is_transparent = service_.settings.client_address == ClientAddressMode::Transparent;

@@ -53,6 +53,7 @@ class UdpFlow final : public ClientSession {
   bool reserve_capacity(std::size_t datagram_bytes) override;
 
   [[nodiscard]] Result<> open_backend();
+  void update_backend_address();
   void close_backend();
   void record_activity();
   void follow_service_restart();

@@ -13,6 +13,7 @@ constexpr std::size_t kMaxShortHistoryBytes = std::size_t{32} << 10;
 template <typename AnySession>
 void describe_connection(screening_wire::Operation& operation, const AnySession& session) {
   operation.set_listener_index(session.listener_index);
+  operation.set_socket_index(session.socket_index);
   operation.set_server_name(session.tls.server_name);
   operation.set_application_protocol(session.tls.application_protocol);
 }

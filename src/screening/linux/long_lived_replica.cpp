@@ -43,18 +43,17 @@ LongLivedReplica::LongLivedReplica(Replica replica, const ScreenerSettings& sett
   clear_round();
 }
 
-Result<FileDescriptor> LongLivedReplica::open_socket(const PrivateListener& listener) {
-  std::vector<FileDescriptor>& spares = spare_sockets_[listener.protocol];
+Result<FileDescriptor> LongLivedReplica::open_socket(Protocol protocol, const Endpoint& server) {
+  std::vector<FileDescriptor>& spares = spare_sockets_[protocol];
   if (spares.empty()) {
     const ReplayDescriptors& descriptors = sandbox_.get_descriptors();
-    TOCSIN_ASSIGN_OR_RETURN(
-        sockets, request_client_sockets(descriptors.init_channel, descriptors.init_process_id,
-                                        listener.protocol));
+    TOCSIN_ASSIGN_OR_RETURN(sockets, request_client_sockets(descriptors.init_channel,
+                                                            descriptors.init_process_id, protocol));
     spares = std::move(sockets);
   }
   FileDescriptor socket = std::move(spares.back());
   spares.pop_back();
-  TOCSIN_RETURN_IF_ERROR(connect_to_ipv4(socket.get(), get_endpoint(listener)));
+  TOCSIN_RETURN_IF_ERROR(connect_to_ipv4(socket.get(), server));
   peak_socket_count_ = std::max(peak_socket_count_, ++open_socket_count_);
   return socket;
 }

@@ -30,7 +30,7 @@ class LongLivedReplica : public ReplicaRound {
   LongLivedReplica(Replica replica, const ScreenerSettings& settings);
 
   // Returns a socket that is connecting to the service.
-  [[nodiscard]] Result<FileDescriptor> open_socket(const PrivateListener& listener);
+  [[nodiscard]] Result<FileDescriptor> open_socket(Protocol protocol, const Endpoint& server);
   // Resets the connection and keeps the socket, because only the sandbox can create another.
   void release_socket(FileDescriptor socket, Protocol protocol);
 

@@ -4,6 +4,7 @@
 
 #include "platform/inet_socket.h"
 #include "platform/linux/network/replica_network.h"
+#include "sandbox/linux/replay/socket_lookup.h"
 
 namespace tocsin {
 namespace {
@@ -16,13 +17,16 @@ constexpr int kMaxReadCount = 16;
 }  // namespace
 
 ReplicaConnection::ReplicaConnection(LongLivedReplica& replica, std::size_t listener_index,
-                                     TlsParameters tls_parameters)
+                                     TlsParameters tls_parameters, std::size_t socket_index)
     : replica_(replica),
       listener_(replica.get_listener(listener_index)),
       protocol_(listener_.protocol),
+      server_(find_socket_endpoint(replica.get_sandbox().get_descriptors().diagnostics.get(),
+                                   protocol_, replica.get_endpoint(listener_), socket_index)),
       tls_parameters_(std::move(tls_parameters)),
       is_connected_(is_datagram()) {
-  if (Result<FileDescriptor> socket = replica.open_socket(listener_)) socket_ = std::move(*socket);
+  if (Result<FileDescriptor> socket = replica.open_socket(protocol_, server_))
+    socket_ = std::move(*socket);
   is_closed_ = !has_socket();
   if (protocol_ == Protocol::Tcp) unsent_ = replica.get_spec().settings.connection_preamble;
 }
@@ -34,7 +38,7 @@ void ReplicaConnection::close() {
 
 void ReplicaConnection::track_reply_port() {
   if (is_datagram() && has_socket() && disconnect_socket(socket_.get()))
-    reply_port_tracker_.emplace(replica_.get_endpoint(listener_));
+    reply_port_tracker_.emplace(server_);
 }
 
 void ReplicaConnection::follow_reply_port(ReplicaConnection* opening_flow) {
@@ -89,8 +93,7 @@ bool ReplicaConnection::transfer_data() {
 }
 
 void ReplicaConnection::reconnect_socket() {
-  is_closed_ = !disconnect_socket(socket_.get()) ||
-               !connect_to_ipv4(socket_.get(), replica_.get_endpoint(listener_));
+  is_closed_ = !disconnect_socket(socket_.get()) || !connect_to_ipv4(socket_.get(), server_);
 }
 
 void ReplicaConnection::start_tls(ByteView input) {
@@ -175,7 +178,7 @@ std::optional<InputProgress> ReplicaConnection::read_progress() const {
   const Sandbox& sandbox = replica_.get_sandbox();
   const auto server =
       query_server_socket(sandbox.get_descriptors().diagnostics.get(), socket_.get(),
-                          reply_endpoint_.value_or(sandbox.get_server_endpoint()), protocol_);
+                          reply_endpoint_.value_or(server_), protocol_);
   if (server && server->unread_bytes > 0) return InputProgress::Unread;
   // The greeting of a connection that has no worker yet is still to come.
   if (server && !server->has_descriptor && sent_sequence_bytes_ == 0 && !has_reply())

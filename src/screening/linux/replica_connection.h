@@ -18,7 +18,7 @@ class ReplicaConnection {
 
   // A connection that cannot be opened is closed from the start.
   ReplicaConnection(LongLivedReplica& replica, std::size_t listener_index,
-                    TlsParameters tls_parameters);
+                    TlsParameters tls_parameters, std::size_t socket_index);
   ReplicaConnection(const ReplicaConnection&) = delete;
   ReplicaConnection& operator=(const ReplicaConnection&) = delete;
   ~ReplicaConnection() { close(); }
@@ -71,6 +71,7 @@ class ReplicaConnection {
   LongLivedReplica& replica_;
   const PrivateListener& listener_;
   Protocol protocol_;
+  Endpoint server_;
   TlsParameters tls_parameters_;
   std::optional<tls::Stream> tls_;
   std::optional<ReplyPortTracker> reply_port_tracker_;

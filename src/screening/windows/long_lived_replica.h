@@ -53,7 +53,8 @@ class ReplicaConnection : public ClientConnection {
   static constexpr std::size_t kMaxRetainedReplyBytes = 4096;
   static constexpr bool kSupportsReplyPorts = false;
 
-  ReplicaConnection(LongLivedReplica& replica, std::size_t listener_index, const TlsParameters& tls)
+  ReplicaConnection(LongLivedReplica& replica, std::size_t listener_index, const TlsParameters& tls,
+                    std::size_t /*socket_index*/)
       : ClientConnection(*replica.replica_, listener_index, tls, kMaxRetainedReplyBytes),
         token_(replica.connection_token_) {}
 

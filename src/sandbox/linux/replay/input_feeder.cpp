@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "platform/linux/network/replica_network.h"
+#include "sandbox/linux/replay/socket_lookup.h"
 #include "sandbox/replay_conditions.h"
 
 namespace tocsin {
@@ -49,7 +50,9 @@ Result<> InputFeeder::open_connection(const MessageRoute& route) {
   // An error would make the check inconclusive, and so spare the sender of a forgery.
   if (listener_index > spec_.settings.extra_listeners.size()) listener_index = 0;
   const PrivateListener listener = list_replica_listeners(spec_).at(listener_index);
-  const Endpoint server{server_.address, listener.port};
+  const Endpoint server =
+      find_socket_endpoint(sockets_.diagnostics.get(), listener.protocol,
+                           {server_.address, listener.port}, route.socket_index);
   const bool is_tcp = listener.protocol == Protocol::Tcp;
   const Bytes preamble = is_client_remote_ ? spec_.settings.remote_preamble.value_or("")
                                            : spec_.settings.connection_preamble;
@@ -59,7 +62,8 @@ Result<> InputFeeder::open_connection(const MessageRoute& route) {
         return route.connection_index == connections_.size() + 1 &&
                is_reply_port(route.listener_index, listener_count);
       });
-  if (!connections_.empty() || listener_index != 0 || is_client_remote_ || tracks_reply_port) {
+  if (!connections_.empty() || listener_index != 0 || server != server_ || is_client_remote_ ||
+      tracks_reply_port) {
     // An unused connection would occupy a service that serves one client at a time.
     if (connections_.empty() && spec_.protocol == Protocol::Tcp)
       std::ignore = disconnect_socket(socket);

@@ -38,6 +38,10 @@ bool has_ipv6_loopback() {
 
 }  // namespace
 
+std::string make_further_address(std::size_t index) {
+  return fmt::format("127.1.{}.{}", index / 256, index % 256);
+}
+
 PrivatePort::PrivatePort(Protocol protocol, const Endpoint& endpoint,
                          const std::vector<PrivateListener>& extra_listeners,
                          std::uint16_t service_port)
@@ -71,8 +75,8 @@ const std::string& PrivatePort::Listener::assign_address(const std::string& requ
   constexpr std::size_t kMaxAddressCount = 4096;
   const std::size_t index = assigned_addresses.size();
   if (index == kMaxAddressCount) return endpoint.address;
-  const auto [entry, is_new] = assigned_addresses.try_emplace(
-      requested_address, fmt::format("127.1.{}.{}", index / 256, index % 256));
+  const auto [entry, is_new] =
+      assigned_addresses.try_emplace(requested_address, make_further_address(index));
   if (is_new && !is_endpoint_assigned && (is_ipv6_socket || endpoint.address != "::1")) {
     is_endpoint_assigned = true;
     entry->second = endpoint.address;

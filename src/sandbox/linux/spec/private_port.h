@@ -14,6 +14,9 @@
 
 namespace tocsin {
 
+// The address of a port's socket number `index`, unless that socket has the endpoint's address.
+[[nodiscard]] std::string make_further_address(std::size_t index);
+
 // Performs a traced service's binds to its private ports, so that each port is reachable only at a
 // known address whatever address the service asks for. The first address that the service requests
 // becomes the endpoint's address, and each further one a distinct address of 127.1.0.0/16.

@@ -1,0 +1,12 @@
+# An exploit of a service's second socket gave no alert
+
+- **Found by** a model tester at 257a65a.
+- **Symptom.** If a service had different code behind two addresses of one port, replays and screening ran only that of the first.
+- **Cause.** A session recorded its listener, but not the socket that the guard had selected.
+- **Fix.** Sessions, screening requests and alerts have a `socket_index`: the position among the port's open sockets, since
+  addresses differ between hosts. A replica without that socket uses the first. Detection tries the first socket before, so a bug in
+  shared code has the same alert as before. Any other alert has format version 3.
+- **Cost.** Crash analysis and shadow replay run a session of a later socket twice.
+- **Limits.** Such an alert is not traced, like one of a further listener. Hosts must bind their sockets in the same order.
+  Windows replicas use the first socket.
+- **Test.** `test_replay_reaches_the_socket_of_its_session`, and `tests/system/test_socket_replay.py`.
