@@ -3,6 +3,7 @@
 #include <openssl/ssl.h>
 
 #include <algorithm>
+#include <map>
 
 namespace tocsin::tls {
 namespace {
@@ -31,6 +32,27 @@ bool offers_tls13(SSL* connection) {
   return false;
 }
 
+// SSL_get_client_ciphers has no result for a resumed session.
+CipherLists list_shared_ciphers(SSL* connection) {
+  const unsigned char* identifiers = nullptr;
+  const std::size_t length = SSL_client_hello_get0_ciphers(connection, &identifiers);
+  const STACK_OF(SSL_CIPHER)* const policy = SSL_get_ciphers(connection);
+  std::map<int, const SSL_CIPHER*> remaining;
+  for (int index = 0; index < sk_SSL_CIPHER_num(policy); ++index) {
+    const SSL_CIPHER* const cipher = sk_SSL_CIPHER_value(policy, index);
+    remaining[SSL_CIPHER_get_protocol_id(cipher)] = cipher;
+  }
+  CipherLists lists;
+  for (std::size_t offset = 0; offset + 1 < length; offset += 2) {
+    const auto entry = remaining.extract(identifiers[offset] << 8 | identifiers[offset + 1]);
+    if (!entry) continue;
+    std::string& list =
+        SSL_CIPHER_get_kx_nid(entry.mapped()) == NID_kx_any ? lists.tls13 : lists.tls12;
+    list.append(list.empty() ? "" : ":").append(SSL_CIPHER_get_name(entry.mapped()));
+  }
+  return lists;
+}
+
 int handle_client_hello(SSL* connection, int* /*alert*/, void* /*argument*/) {
   ProtocolNegotiation& negotiation = get_negotiation(connection);
   if (negotiation.choice) return SSL_CLIENT_HELLO_SUCCESS;
@@ -38,6 +60,7 @@ int handle_client_hello(SSL* connection, int* /*alert*/, void* /*argument*/) {
       find_extension(connection, TLSEXT_TYPE_server_name),
       find_extension(connection, TLSEXT_TYPE_application_layer_protocol_negotiation));
   negotiation.offer.excludes_tls13 = !offers_tls13(connection);
+  negotiation.offer.ciphers = list_shared_ciphers(connection);
   if (negotiation.offer.protocols.empty()) return SSL_CLIENT_HELLO_SUCCESS;
   if (negotiation.is_deferred) return SSL_CLIENT_HELLO_RETRY;
   negotiation.choice = negotiation.offer.get_preferred_protocol();

@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "tls/identity.h"
@@ -12,16 +13,30 @@ namespace tocsin::tls {
 // The guard can frame and bind its text, so it is preferred to every other protocol.
 inline constexpr ByteView kHttp1Protocol = "http/1.1";
 
+// A client's cipher suites that the system's policy permits, as OpenSSL lists. An empty list
+// selects all of that policy.
+struct CipherLists {
+  std::string tls12;
+  std::string tls13;
+
+  auto operator<=>(const CipherLists&) const = default;  // NOLINT(modernize-use-nullptr)
+};
+
 struct ProtocolOffer {
   static constexpr std::size_t kMaxProtocolCount = 32;  // Later ones are ignored.
 
   std::string server_name;
   std::vector<Bytes> protocols;
   bool excludes_tls13 = false;
+  CipherLists ciphers;
 
   // HTTP/1.1 if it is offered, or else the first. Requires a protocol.
   [[nodiscard]] const Bytes& get_preferred_protocol() const;
-  auto operator<=>(const ProtocolOffer&) const = default;  // NOLINT(modernize-use-nullptr)
+  // Ignores `ciphers`, so that clients share the service's choice of a protocol.
+  bool operator<(const ProtocolOffer& other) const {
+    return std::tie(server_name, protocols, excludes_tls13) <
+           std::tie(other.server_name, other.protocols, other.excludes_tls13);
+  }
 };
 
 // Takes the data of a ClientHello's two extensions. A malformed list counts as empty.

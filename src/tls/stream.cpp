@@ -163,6 +163,8 @@ Stream Stream::create_client(const ProtocolOffer& offer) {
   }
   SSL_set_alpn_protos(connection, reinterpret_cast<const unsigned char*>(list.data()), list.size());
   if (offer.excludes_tls13) SSL_set_max_proto_version(connection, TLS1_2_VERSION);
+  if (!offer.ciphers.tls12.empty()) SSL_set_cipher_list(connection, offer.ciphers.tls12.c_str());
+  if (!offer.ciphers.tls13.empty()) SSL_set_ciphersuites(connection, offer.ciphers.tls13.c_str());
   SSL_set_connect_state(connection);
   return stream;
 }
@@ -190,7 +192,8 @@ Bytes Stream::get_application_protocol() const {
 Stream Stream::connect(const ClientRequest& request, TicketCache* tickets) {
   Stream stream = create_client({request.server_name,
                                  {request.application_protocol},
-                                 request.excludes_tls13 || request.is_limited_to_tls12});
+                                 request.excludes_tls13 || request.is_limited_to_tls12,
+                                 request.ciphers});
   SSL* const connection = stream.connection_.get();
   if (connection == nullptr) return stream;
   if (std::vector<int> groups = request.groups; !groups.empty())
@@ -300,7 +303,8 @@ ClientRequest Stream::get_client_request() const {
   return {.server_name = std::move(parameters.server_name),
           .application_protocol = std::move(parameters.application_protocol),
           .groups = list_shared_groups(connection_.get()),
-          .excludes_tls13 = SSL_version(connection_.get()) < TLS1_3_VERSION};
+          .excludes_tls13 = SSL_version(connection_.get()) < TLS1_3_VERSION,
+          .ciphers = negotiation_->offer.ciphers};
 }
 
 void Stream::advance_handshake() {

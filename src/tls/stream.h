@@ -28,6 +28,7 @@ struct ClientRequest {
   // Key exchange groups as NIDs, preferred first. Empty selects those of the system's policy.
   std::vector<int> groups;
   bool excludes_tls13 = false;  // Unlike is_limited_to_tls12, it enables no resumption.
+  CipherLists ciphers;
 
   auto operator<=>(const ClientRequest&) const = default;  // NOLINT(modernize-use-nullptr)
 };

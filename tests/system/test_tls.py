@@ -103,20 +103,25 @@ def test_service_that_requires_tls13_serves_no_earlier_version(create_cluster, p
         assert send_command(host, b"request", protocols=protocols).startswith(b"depot.test")
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="see Known issues in README.md")
-def test_service_serves_no_client_of_a_cipher_that_it_refuses(create_cluster):
+@pytest.mark.parametrize("protocols", [[], ["h2"], ["h2", "http/1.1"]])
+def test_service_serves_no_client_of_a_cipher_that_it_refuses(create_cluster, protocols):
     (host,) = cluster = create_cluster(1)
     paths = add_tls_service(host, "one_cipher")
     cluster.start()
     context = ssl.create_default_context(cafile=paths["certificate"])
     context.maximum_version = ssl.TLSVersion.TLSv1_2
     context.set_ciphers("ECDHE-RSA-AES128-GCM-SHA256")
+    context.set_alpn_protocols(protocols)
     with (
         socket.create_connection(("127.0.0.1", host.port), 30) as plain_connection,
         contextlib.suppress(ssl.SSLError, ConnectionError),
         context.wrap_socket(plain_connection, server_hostname="depot.test") as connection,
     ):
         assert connection.recv(64) == b""
+    context.set_ciphers("ECDHE-RSA-AES128-GCM-SHA256:ECDHE-RSA-AES256-GCM-SHA384")
+    plain_connection = socket.create_connection(("127.0.0.1", host.port), 30)
+    with context.wrap_socket(plain_connection, server_hostname="depot.test") as connection:
+        assert connection.recv(64) == b"hello\n"
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="see Known issues in README.md")

@@ -121,7 +121,7 @@ tls::Stream TcpConnection::start_backend_handshake() {
                       offer->get_preferred_protocol() == tls::kHttp1Protocol;
   if (!is_offer_reduced_) return tls::Stream::connect_with_offer(*offer);
   return tls::Stream::connect_with_offer(
-      {offer->server_name, {Bytes(tls::kHttp1Protocol)}, offer->excludes_tls13});
+      {offer->server_name, {Bytes(tls::kHttp1Protocol)}, offer->excludes_tls13, offer->ciphers});
 }
 
 }  // namespace tocsin
