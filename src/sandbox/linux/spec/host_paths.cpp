@@ -165,7 +165,8 @@ std::set<std::string> find_data_paths(const Path& directory) {
 std::optional<std::vector<Path>> list_copied_entries(const ReplicaSpec& spec,
                                                      const Path& directory) {
   constexpr std::size_t kMaxEntryCount = 256;
-  constexpr std::uint64_t kMaxTotalBytes = 1 << 20;
+  constexpr std::uint64_t kMaxCopiedBytes = 1 << 20;
+  constexpr std::uint64_t kMaxMountedBytes = 64 << 20;  // Such a file is copied once it is deleted.
   if (!is_owned_and_writable(spec, directory)) return std::nullopt;
   std::vector<Path> entries;
   if (!is_public(directory) && is_public(directory.parent_path())) return entries;
@@ -173,7 +174,8 @@ std::optional<std::vector<Path>> list_copied_entries(const ReplicaSpec& spec,
   if (spec.user_id == 0 && is_within_any_directory(directory.native(), kPackageDirectories))
     return std::nullopt;
   const std::set<std::string> data_paths = find_data_paths(directory);
-  std::uint64_t total_bytes = 0;
+  std::uint64_t copied_bytes = 0;
+  std::uint64_t mounted_bytes = 0;
   std::error_code error;
   for (filesystem::recursive_directory_iterator entry(directory, error), end;
        !error && entry != end; entry.increment(error)) {
@@ -182,9 +184,10 @@ std::optional<std::vector<Path>> list_copied_entries(const ReplicaSpec& spec,
       continue;
     }
     const auto file = open_regular_file(*entry);
-    total_bytes += file ? read_file_metadata(file->get()).size_bytes : 0;
-    if (entries.size() == kMaxEntryCount || total_bytes > kMaxTotalBytes ||
-        (file && is_elf_file(file->get()))) {
+    const std::uint64_t size_bytes = file ? read_file_metadata(file->get()).size_bytes : 0;
+    (size_bytes <= kMaxSnapshotBytes ? copied_bytes : mounted_bytes) += size_bytes;
+    if (entries.size() == kMaxEntryCount || copied_bytes > kMaxCopiedBytes ||
+        mounted_bytes > kMaxMountedBytes || (file && is_elf_file(file->get()))) {
       return std::nullopt;
     }
     entries.push_back(*entry);

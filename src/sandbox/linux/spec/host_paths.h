@@ -8,6 +8,9 @@
 // Classifies the host's paths as code, configuration or data.
 namespace tocsin {
 
+// Larger files are held open instead of copied, so an edit in place reaches replicas.
+inline constexpr std::uint64_t kMaxSnapshotBytes = std::uint64_t{1} << 20;
+
 // Splits an argument into the words that may be paths, also within "--name=value" and shell
 // commands.
 [[nodiscard]] std::vector<std::string> split_argument(std::string_view argument);

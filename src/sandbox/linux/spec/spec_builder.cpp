@@ -13,8 +13,6 @@ namespace {
 
 namespace filesystem = std::filesystem;
 
-// Larger files are held open instead of copied, so an edit in place reaches replicas.
-constexpr std::uint64_t kMaxSnapshotBytes = std::uint64_t{1} << 20;
 constexpr std::size_t kMaxUnlistedFileCount = 8;
 constexpr std::size_t kMaxAbsentPathCount = 2048;
 constexpr int kMaxSymlinkCount = 40;
