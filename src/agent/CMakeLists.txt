@@ -9,7 +9,7 @@ tocsin_add_library(agent
     filter_catalog_disablement.cpp filter_catalog_execution.cpp filter_requests.cpp
     fleet_requests.cpp fleet_summary.cpp host_directives.cpp incident_history.cpp lease_status.cpp
     listener_health.cpp live_enforcement.cpp protected_service.cpp run_agent.cpp self_report.proto
-    service_requests.cpp service_screening.cpp status_request.cpp
+    service_requests.cpp service_screening.cpp status_request.cpp tls_history.cpp
     background_writer.cpp output_queue.cpp saved_state.cpp service_renames.cpp
   DEPENDS tocsin_config tocsin_control tocsin_detector tocsin_directive tocsin_filter tocsin_guard
     tocsin_overlay_network tocsin_screening tocsin_store tocsin_supervisor tocsin_worker)

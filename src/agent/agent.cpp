@@ -6,6 +6,7 @@
 #include <asio/post.hpp>
 
 #include "agent/control_requests.h"
+#include "agent/tls_history.h"
 #include "config/file_checks.h"
 #include "platform/clock.h"
 #include "platform/random.h"
@@ -209,6 +210,7 @@ void Agent::reload_config(const CompletionHandler& handler, bool is_roster_only)
   const Result<> result =
       check_reloaded_config(*config, config_, host_key).and_then(adopt_newest_roster);
   if (!result) return finish_reload(result);
+  update_tls_history(*config);
   configure_services(std::move(*config), finish_reload);
 }
 

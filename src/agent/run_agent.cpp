@@ -7,6 +7,7 @@
 
 #include "agent/agent.h"
 #include "agent/control_requests.h"
+#include "agent/tls_history.h"
 #include "config/tls_identities.h"
 #include "platform/heap.h"
 #include "platform/local_socket.h"
@@ -49,6 +50,7 @@ Result<> run_agent(const Config& config) {
 
   Config loaded_config = config;
   TOCSIN_RETURN_IF_ERROR(load_tls_identities(loaded_config));
+  update_tls_history(loaded_config);
   Agent agent(io_context, std::move(loaded_config), std::move(identity), std::move(store));
   asio::steady_timer heap_timer(io_context);
   schedule_heap_release(heap_timer);

@@ -40,6 +40,7 @@ struct TlsFiles {
   std::string key;
   Bytes replica_certificate;  // The text of the throwaway pair.
   Bytes replica_key;
+  std::vector<std::string> former_digests;  // See sandbox/key_text.h. The agent fills this in.
 
   bool operator==(const TlsFiles&) const = default;
 };

@@ -37,6 +37,7 @@ sandbox_wire::Settings encode_replica_settings(const ReplicaSettings& settings) 
     message.set_tls_key(settings.tls->key);
     message.set_replica_certificate(settings.tls->replica_certificate);
     message.set_replica_key(settings.tls->replica_key);
+    encode_strings(settings.tls->former_digests, message.mutable_former_tls_digests());
   }
   for (const PrivateListener& listener : settings.extra_listeners) {
     sandbox_wire::PrivateListener& entry = *message.add_extra_listeners();
@@ -74,6 +75,7 @@ ReplicaSettings decode_replica_settings(const sandbox_wire::Settings& message) {
   if (!message.tls_key().empty()) {
     settings.tls = {message.tls_certificate(), message.tls_key(), message.replica_certificate(),
                     message.replica_key()};
+    decode_strings(message.former_tls_digests(), settings.tls->former_digests);
   }
   for (const sandbox_wire::PrivateListener& entry : message.extra_listeners()) {
     settings.extra_listeners.push_back({entry.is_udp() ? Protocol::Udp : Protocol::Tcp,

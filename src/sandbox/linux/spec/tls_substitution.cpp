@@ -38,6 +38,10 @@ ReplicaSpec substitute_tls_files(ReplicaSpec spec, std::set<Bytes>* known_keys) 
       if (file.content.find(key_text) != Bytes::npos) replace_content(file, pair);
     }
   }
+  for (auto& [path, file] : spec.files) {
+    if (const auto content = substitute_former_identity(files, file.content))
+      replace_content(file, *content);
+  }
   return spec;
 }
 

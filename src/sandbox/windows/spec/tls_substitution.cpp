@@ -16,7 +16,7 @@ std::optional<Bytes> select_substitute(const ReplicaSpec& spec, const TlsFiles& 
                           [&](const Bytes& text) { return content.find(text) != ByteView::npos; }))
     return tls.replica_key + tls.replica_certificate;
   if (equivalent(path, tls.certificate, ignored_error)) return tls.replica_certificate;
-  return std::nullopt;
+  return substitute_former_identity(tls, content);
 }
 
 }  // namespace
