@@ -12,7 +12,7 @@ namespace tocsin {
 
 inline constexpr std::size_t kMaxScriptConnectionCount = 4;
 inline constexpr std::size_t kMaxListenerCount = 8;
-inline constexpr std::size_t kMaxSocketCount = (UINT8_MAX + 1) / kMaxListenerCount;
+inline constexpr std::size_t kMaxSocketCount = 32;
 // For a service with fewer than kMaxListenerCount listeners, this listener_index stands for the
 // port from which it last answered the previous connection, a UDP flow, as in TFTP.
 inline constexpr std::uint8_t kReplyPortListenerIndex = kMaxListenerCount - 1;
@@ -159,8 +159,8 @@ void replace_bytes(ReplayScript& script, std::size_t message_index, std::size_t 
 
 // The parts of an alert's encoding. Integers are big-endian.
 //   messages: u32 count, then u32 length and the bytes of each
-//   layout:   u16 count, then the first four u8 members of each route, where the second is
-//             listener_index + kMaxListenerCount * socket_index
+//   layout:   u16 count, then the first four u8 members of each route, where the third is
+//             closes_connection + 2 * socket_index
 //             u16 count, then for each binding u16 message_index, u32 offset, u16 length,
 //             u16 source_message_index, the members of the locator, u8 transform,
 //             u8 login_number

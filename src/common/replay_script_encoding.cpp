@@ -40,14 +40,13 @@ Binding parse_binding(ByteView bytes) {
           take_big_endian<std::uint8_t>(bytes)};
 }
 
-Result<MessageRoute> parse_route(ByteView bytes) {
+MessageRoute parse_route(ByteView bytes) {
   const auto get_byte = [&](std::size_t index) { return static_cast<std::uint8_t>(bytes[index]); };
-  if (get_byte(2) > 1) return make_error("closes_connection={} is not 0 or 1", get_byte(2));
-  return MessageRoute{.connection_index = get_byte(0),
-                      .listener_index = static_cast<std::uint8_t>(get_byte(1) % kMaxListenerCount),
-                      .closes_connection = get_byte(2) != 0,
-                      .login_number = get_byte(3),
-                      .socket_index = static_cast<std::uint8_t>(get_byte(1) / kMaxListenerCount)};
+  return {.connection_index = get_byte(0),
+          .listener_index = get_byte(1),
+          .closes_connection = get_byte(2) % 2 != 0,
+          .login_number = get_byte(3),
+          .socket_index = static_cast<std::uint8_t>(get_byte(2) / 2)};
 }
 
 }  // namespace
@@ -90,9 +89,9 @@ void append_layout(Bytes& output, const ScriptLayout& layout) {
   append_big_endian(output, static_cast<std::uint16_t>(layout.routes.size()));
   for (const MessageRoute& route : layout.routes) {
     append_big_endian(output, route.connection_index);
-    append_big_endian<std::uint8_t>(output,
-                                    route.listener_index + kMaxListenerCount * route.socket_index);
-    append_big_endian(output, static_cast<std::uint8_t>(route.closes_connection));
+    append_big_endian(output, route.listener_index);
+    append_big_endian(output, static_cast<std::uint8_t>(2 * route.socket_index +
+                                                        (route.closes_connection ? 1 : 0)));
     append_big_endian(output, route.login_number);
   }
   append_big_endian(output, static_cast<std::uint16_t>(layout.bindings.size()));
@@ -117,8 +116,7 @@ Result<ScriptLayout> read_layout(ByteReader& reader) {
   ScriptLayout layout;
   TOCSIN_ASSIGN_OR_RETURN(route_count, reader.read_big_endian<std::uint16_t>("route_count"));
   while (layout.routes.size() < route_count) {
-    TOCSIN_ASSIGN_OR_RETURN(route,
-                            reader.read_bytes(kEncodedRouteBytes, "route").and_then(parse_route));
+    TOCSIN_ASSIGN_OR_RETURN(route, reader.read_bytes(kEncodedRouteBytes, "route").map(parse_route));
     layout.routes.push_back(route);
   }
   TOCSIN_ASSIGN_OR_RETURN(binding_count, reader.read_big_endian<std::uint16_t>("binding_count"));

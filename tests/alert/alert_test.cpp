@@ -58,6 +58,15 @@ TEST(Alert, uses_format_version_3_only_for_extensions) {
   EXPECT_EQ(decode_alert(encode_alert(alert)), alert);
 }
 
+TEST(Alert, encodes_a_socket_index_as_format_version_3) {
+  Alert alert = make_bound_alert();
+  alert.layout.routes[0].socket_index = kMaxSocketCount - 1;
+  EXPECT_EQ(encode_alert(alert)[4], 3);
+  EXPECT_EQ(decode_alert(encode_alert(alert)), alert);
+  alert.layout.routes[0].socket_index = kMaxSocketCount;
+  EXPECT_TRUE(has_error(decode_alert(encode_alert(alert)), "socket_index=32"));
+}
+
 TEST(Alert, rejects_version_2_without_a_layout) {
   Bytes encoded = encode_alert(make_alert()) + Bytes(4, '\0');
   encoded[4] = 2;
