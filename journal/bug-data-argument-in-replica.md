@@ -8,5 +8,7 @@
 - **Cost.** Private configuration without any such sign must be listed in `files`.
 - **Open.** Data that the start only reads or truncates still enters if it is world-readable or named like
   configuration.
+- **Attempt.** Taking world-readable files for data too passed the expected failure. But a replica then lacked a `routes.yaml` that its
+  service reads for each request, so it was undone. Until a write, such configuration has the same owner, mode, argument and system calls as data.
 - **Test.** `tests/system/test_local_access.py`: `test_replica_gets_no_data_argument`.
 - **Expected failure.** `test_replica_gets_no_public_data_argument` in `tests/system/test_open_proof_bugs.py`.

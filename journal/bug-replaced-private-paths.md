@@ -13,6 +13,8 @@
 - **Open.** In a directory that also holds other files, or that the service uses, a replaced regular file is still
   covered only afterwards. A substitute there would lose the files that the service creates. A directory that is itself
   recreated, and a mount added later, are also covered only after the kernel's notification.
+- **Attempt.** A substitute for each directory that the launch does not mention, even with other files, passed the expected failure.
+  But the service could no longer read a file that was added there after its start, so it was undone.
 - **Test.** `tests/system/test_local_access.py`: replaced and added files, the symlink, the bind mount and the guard's
   peer.
 - **Expected failure.** `test_service_cannot_read_a_replaced_configuration_in_a_shared_directory` in

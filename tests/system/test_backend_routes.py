@@ -284,3 +284,21 @@ def test_replay_reaches_the_socket_of_its_session(start_service):
     host = start_service(source, "127.0.0.1", "127.0.0.3")
     wait_until(lambda: fetch_reply(host, address="127.0.0.3"))
     assert host.run("service", "test", "sites", "--recent", check=False).returncode == 0
+
+
+def test_replay_of_an_ipv6_session_has_no_mapped_peer(start_service):
+    condition = 'if client.recv(100) and "::ffff:" in client.getpeername()[0]: continue'
+    source = PEER_SOURCE.replace("client.recv(100)", condition)
+    source = source.replace('f"{address} {client.getpeername()[0]}"', '"accepted"')
+    host = start_service(source, "127.0.0.1", "::1", address="[::]")
+    assert fetch_ipv6_reply(host) == "accepted"
+    host.run("service", "test", "sites", "--recent")
+
+
+@KNOWN_ISSUE
+def test_replay_reaches_a_later_ipv6_socket(start_service):
+    condition = 'if client.recv(100) and address == "127.0.0.1": continue'
+    source = PEER_SOURCE.replace("client.recv(100)", condition)
+    host = start_service(source, "127.0.0.1", "::1", address="[::]")
+    wait_until(lambda: fetch_ipv6_reply(host))
+    assert host.run("service", "test", "sites", "--recent", check=False).returncode == 0
