@@ -74,6 +74,44 @@ def replace_process():
     main_pid = os.getpid()
 serve_clients(lambda record: record == b"replace" and replace_process(), listener)
 """
+PID_FILE_SOURCE = """
+def publish_pid():
+    global main_pid
+    main_pid = os.getpid()
+    pathlib.Path("store.pid").write_text(str(main_pid))
+
+def replace_process():
+    if os.fork():
+        signal.pause()
+    previous_pid = main_pid
+    publish_pid()
+    os.kill(previous_pid, signal.SIGTERM)
+    while os.path.exists(f"/proc/{previous_pid}"):
+        time.sleep(0.01)
+
+listener = socket.create_server(("127.0.0.1", 7000))
+if os.fork():
+    os._exit(0)
+publish_pid()
+serve_clients(lambda record: record == b"replace" and replace_process(), listener)
+"""
+# Two daemons without a common parent. One starts the other again.
+SIBLING_SOURCE = """
+def start_server():
+    global main_pid
+    if server_pid := os.fork():
+        return server_pid
+    main_pid = os.getpid()
+    serve_clients(records.append)
+
+server_pid = start_server()
+if os.fork():
+    os._exit(0)
+while True:
+    time.sleep(0.3)
+    if not os.path.exists(f"/proc/{server_pid}"):
+        server_pid = start_server()
+"""
 STORED_LISTENER_SOURCE = """
 if systemd.sd_listen_fds(0) > 0:
     listener = socket.socket(fileno=3)
@@ -134,6 +172,18 @@ def test_main_process_of_another_user_announces_its_successor_just_before_its_en
     adopt_store(host, OTHER_USER_SOURCE, settings)
     for _ in range(100):
         assert send_request(host, "replace")
+
+
+def test_process_of_a_rewritten_pid_file_succeeds_a_terminated_main_process(host):
+    main_pid = adopt_store(host, PID_FILE_SOURCE, "Type=forking\nPIDFile=/var/lib/store/store.pid")
+    for _ in range(3):
+        assert send_request(host, "replace")
+        assert send_request(host, "ping") not in ("", main_pid)
+
+
+def test_unit_without_a_main_process_lasts_until_a_sibling_respawns_the_server(host):
+    main_pid = adopt_store(host, SIBLING_SOURCE, "Type=forking\nRestart=no")
+    kill_and_wait_for_restart(host, main_pid, "KILL")
 
 
 def test_service_that_stores_its_listener_serves_after_a_restart(host):

@@ -219,6 +219,8 @@ std::string format_unit_settings(const RunningUnit& unit) {
     text += fmt::format("Environment=TOCSIN_KILL_SIGNAL={}\n", unit.get_property("KillSignal"));
   const std::string type = unit.get_property("Type");
   if (type == "forking") text += "Type=notify\n";
+  if (type == "forking" && unit.get_property("MainPID") == "0" && kill_mode == "control-group")
+    text += "Environment=TOCSIN_NO_MAIN_PROCESS=1\n";
   if (const std::string path = unit.get_property("PIDFile"); type == "forking" && !path.empty()) {
     text += fmt::format("Environment={}\n", quote_unit_argument("TOCSIN_PID_FILE=" + path,
                                                                 /*expands_variables=*/false));

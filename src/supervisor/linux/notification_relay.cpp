@@ -105,6 +105,7 @@ NotificationRelay::NotificationRelay(bool has_service_manager, MainProcessProxy&
 std::vector<std::string> NotificationRelay::adapt_environment(
     std::vector<std::string> environment) const {
   std::erase(environment, "TOCSIN_FORKING=1");
+  std::erase(environment, "TOCSIN_NO_MAIN_PROCESS=1");
   std::erase(environment, "TOCSIN_RESTARTS_WITH_STORE=1");
   std::erase(environment, "TOCSIN_NOTIFY_ACCESS=main");
   std::erase_if(environment, [](const std::string& entry) {

@@ -53,6 +53,8 @@ std::string get_unit_pid_file() {
   return path != nullptr ? path : "";
 }
 
+bool is_unit_without_main_process() { return std::getenv("TOCSIN_NO_MAIN_PROCESS") != nullptr; }
+
 int get_unit_kill_signal() {
   const char* const text = std::getenv("TOCSIN_KILL_SIGNAL");
   const int signal_number = text != nullptr ? std::atoi(text) : 0;

@@ -20,6 +20,8 @@ namespace tocsin {
 [[nodiscard]] std::string_view get_unit_kill_mode();
 // The PIDFile= that the drop-in file states, or "".
 [[nodiscard]] std::string get_unit_pid_file();
+// True if the drop-in file states that systemd finds no main process without Tocsin.
+[[nodiscard]] bool is_unit_without_main_process();
 // The KillSignal= that the drop-in file states for all processes of the unit, or SIGTERM.
 [[nodiscard]] int get_unit_kill_signal();
 

@@ -74,15 +74,26 @@ void ServiceProcesses::observe_socket(int process_id, int socket, bool is_listen
   next_check_time_ = get_current_time() + (outage_time_ ? 10ms : kCheckInterval);
 }
 
-std::optional<ProcessEnd> ServiceProcesses::observe_termination(const TaskEvent& event,
-                                                                bool has_faulted) {
-  const ProcessEnd end{event, has_faulted && get_exit_status(event) != 0};
+void ServiceProcesses::replace_unnoticed_main_process(const ProcessEnd& end) {
+  const TaskEvent& event = end.event;
   // systemd does not notice the end of a main process that has a parent, which may start it again.
   if (event.task_id == main_id_ && !is_terminating_ && task_ids_.contains(pid_file_root_id_) &&
       read_stop_command_state() != StopCommandState::Running) {
     main_id_ = std::exchange(pid_file_root_id_, 0);
     main_executable_ = read_task_link(main_id_, "exe");
   }
+  // Nor does a unit without a main process end before its last process does.
+  if (event.task_id == main_id_ && lasts_until_last_process_ && has_daemonised_ &&
+      !is_terminating_ && !end.has_crashed && !has_server_crashed_) {
+    if (const std::vector<int> roots = list_root_processes(); !roots.empty())
+      appoint_main_process(roots.front());
+  }
+}
+
+std::optional<ProcessEnd> ServiceProcesses::observe_termination(const TaskEvent& event,
+                                                                bool has_faulted) {
+  const ProcessEnd end{event, has_faulted && get_exit_status(event) != 0};
+  replace_unnoticed_main_process(end);
   const bool is_main = event.task_id == main_id_;
   const bool is_server = event.task_id == server_id_;
   if (is_main) main_id_ = 0;
@@ -176,8 +187,9 @@ void ServiceProcesses::record_server_identity() {
 
 void ServiceProcesses::handle_main_end(const ProcessEnd& end, bool was_server) {
   const bool is_clean = get_exit_status(end.event) == 0;
-  if (!is_clean && !end.has_crashed && task_ids_.contains(announced_id_)) {
-    main_id_ = announced_id_;
+  if (const int named_id = find_named_process();
+      !is_clean && !end.has_crashed && task_ids_.contains(named_id)) {
+    main_id_ = named_id;
     if (server_id_ == 0 && watch_.is_listening()) server_id_ = main_id_;
     main_executable_ = read_task_link(main_id_, "exe");
     main_end_.reset();
@@ -209,6 +221,10 @@ int ServiceProcesses::read_pid_file() const {
   return std::atoi(text.value_or("").c_str());
 }
 
+int ServiceProcesses::find_named_process() const {
+  return task_ids_.contains(announced_id_) ? announced_id_ : read_pid_file();
+}
+
 void ServiceProcesses::apply_pid_file() {
   if (pid_file_root_id_ == 0) appoint_main_process(read_pid_file());
 }
@@ -217,7 +233,7 @@ void ServiceProcesses::apply_pid_file() {
 // So only a stop passes to the successor of a main process that still runs and is no wrapper.
 void ServiceProcesses::update_main_process(const ReceivedSignal& signal) {
   apply_pid_file();
-  const int process_id = task_ids_.contains(announced_id_) ? announced_id_ : read_pid_file();
+  const int process_id = find_named_process();
   if (signal.is_broadcast || process_id == 0 || process_id == main_id_) return;
   const bool replaces_wrapper = process_id == announced_id_ && find_server_branch(main_id_) != 0 &&
                                 (process_id == server_id_ || find_server_branch(process_id) != 0);

@@ -37,6 +37,8 @@ class ServiceProcesses {
   void set_timer_limit(Duration limit) { stall_detector_.set_timer_limit(limit); }
   // The process that this file names becomes the main one, once the command has daemonised.
   void set_pid_file(std::string path) { pid_file_path_ = std::move(path); }
+  // Once the command has daemonised, any process succeeds a main process that has not crashed.
+  void keep_run_until_last_process() { lasts_until_last_process_ = true; }
   // Call it before forward_signal, so that the signal reaches the process that systemd would take
   // for the main one, by PIDFile= or MAINPID=.
   void update_main_process(const ReceivedSignal& signal);
@@ -117,8 +119,11 @@ class ServiceProcesses {
 
   [[nodiscard]] HeldSockets inspect_sockets(int process_id) const;
   [[nodiscard]] int read_pid_file() const;
+  // By MAINPID=, or else by the PID file.
+  [[nodiscard]] int find_named_process() const;
   void apply_pid_file();
   void appoint_main_process(int process_id);
+  void replace_unnoticed_main_process(const ProcessEnd& end);
   void record_server_identity();
   void handle_main_end(const ProcessEnd& end, bool was_server);
   void handle_crash();
@@ -156,6 +161,7 @@ class ServiceProcesses {
   bool has_listened_ = false;
   bool has_server_crashed_ = false;
   bool has_daemonised_ = false;
+  bool lasts_until_last_process_ = false;
 
   std::optional<ProcessEnd> main_end_;  // Only without a successor.
   TimePoint termination_time_;          // With main_end_.

@@ -554,6 +554,7 @@ class Supervisor {
     run_->set_notification_address(notifications_.get_address());
     if (has_service_manager()) run_->get_processes().enable_timer_waits();
     if (!is_isolated_) run_->get_processes().set_pid_file(get_unit_pid_file());
+    if (is_unit_without_main_process()) run_->get_processes().keep_run_until_last_process();
     if (has_service_manager())
       run_->set_queued_signal_query([this] { return signals_.list_queued_signals(); });
     run_->expect_sockets(previous_socket_counts_);
