@@ -187,7 +187,13 @@ std::vector<ValuePair> find_final_binary_values(ByteView live, ByteView replica)
   const auto starts_with_zeros = [](ByteView bytes) {
     return bytes.substr(0, 4).find_first_not_of('\0') == ByteView::npos;
   };
+  // An interim message is not recognised if its result is late, or has another length.
+  const bool may_be_interim = live.size() - live_offset != replica.size() - replica_offset;
   std::erase_if(values, [&](const ValuePair& value) {
+    if (may_be_interim) {
+      return value.live.size() >= 4 && starts_with_zeros(value.replica.slice(replica)) &&
+             std::ranges::count(live.substr(value.live.begin, 4), '\0') <= 1;
+    }
     return value.live.begin < live_offset + replica_offset &&
            (starts_with_zeros(value.live.slice(live.substr(live_offset))) ||
             starts_with_zeros(value.replica.slice(replica.substr(replica_offset))));

@@ -162,6 +162,18 @@ TEST(ReplyShape, takes_no_value_from_the_header_fields_of_an_asynchronous_reply)
   EXPECT_TRUE(find_chosen_values(delayed, prompt).empty());
 }
 
+TEST(ReplyShape, keeps_a_handle_that_the_header_of_an_unrecognised_interim_message_lacks) {
+  const Bytes handles = "\x85\x86\x87\x88\x81\x82\x83\x84"s;
+  const Bytes prompt = "\0\0\0\x1c\xfe\1\2\3\0\0\0\0"s + handles + Bytes(12, '\1');
+  const Bytes asynchronous_fields = "\xfe\1\2\3\6\0\0\0\0\0\0\0\x91\x92\x93\x94"s;
+  const Bytes interim = "\0\0\0\x14"s + asynchronous_fields + Bytes(4, '\1');
+  const Bytes longer_result = "\0\0\0\x20"s + asynchronous_fields + Bytes(16, '\1');
+  for (const Bytes& reply : {interim, interim + longer_result}) {
+    for (const ValuePair& value : find_chosen_values(prompt, reply))
+      EXPECT_FALSE(value.live.slice(prompt).starts_with(handles.substr(0, 4)));
+  }
+}
+
 TEST(ReplyShape, differs_when_the_result_differs) {
   EXPECT_TRUE(have_same_shape("HTTP/1.1 200 OK\r\n\r\n[1]", "HTTP/1.1 200 OK\r\n\r\n[]"));
   EXPECT_TRUE(have_same_shape(":120\r\n", ":1\r\n"));
