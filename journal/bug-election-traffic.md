@@ -1,36 +1,23 @@
-# A committee election exceeds the WAN ceiling (open)
+# A committee election exceeded the WAN ceiling
 
-Found by a developer in a simulator trace at 13b91f18. It breaks the ceiling of 1 Mbit/s. All figures are simulated, with 2,500 hosts.
+Found by a developer in a simulator trace at 13b91f18. The ceiling is 1 Mbit/s. All figures are simulated, with 2,500 hosts.
 
 ## Symptom
 
-With 80 witnesses down, the largest site peaks at 1.01 to 1.55 Mbit/s on each of the seeds 30000 to 30005. Seed 30001 reaches 1.22 in
-a sliding second.
+With 80 witnesses down, the largest site peaked at up to 1.55 Mbit/s among 7 sites, and 1.85 among 41 sites on thin links
+(2 Mbit/s, a 280 ms round trip and 15% loss).
 
-## Causes
+## Causes and fixes
 
-1. `announce_epoch` limits a cell to 4 announcements per second, but every relay and witness sends its first one in the tick after it
-   adopts the epoch. Each receiver without the epoch fetches a proof of 4.4 kB. The site received 15 copies on seed 30001.
-2. Among 41 sites, the large site also receives up to 1.58 Mbit/s without fetching any proof, while the other sites request statements
-   from its new witnesses. Why their budget allows that is unknown, and no fix was tried.
+| Cause | Fix |
+|---|---|
+| Every relay and witness announced the epoch in the tick after its adoption, and each announcement could cost a proof of 4.4 kB | They take turns from the adoption, so a cell sends about 4 proofs per second |
+| A relay had 25 s of request credit for each witness, because the plan assumes that rounds ask both whole committees. Rounds skip most witnesses, so 40 cells spent that credit on the large site within 3 s | During a handover, the credit follows the witnesses that the round needs |
 
-## Attempt
-
-A host that adopted an epoch notified 4 hosts of its cell at once. Only about K relays and K witnesses of a cell announced in the next
-tick, and the others at a random phase. Cells give the peak in Mbit/s, and the seconds from the closure until all hosts served.
-Thin links have 2 Mbit/s, a 280 ms round trip and 15% loss.
-
-| Variant | 7 sites, 6 seeds | 7 sites, thin, 6 seeds | 41 sites, thin, 3 seeds |
-|---|---|---|---|
-| Unchanged | 1.55; 12.0 to 12.5 | 1.32; 13.25 to 14.75 | 1.85; 13.25 |
-| K = 4 | 0.99; 11.75 to 12.25 | Not run | Not run |
-| K = 2 | 0.94; 12.0 to 12.5 | 0.90; 13.0 to 15.25 (3 seeds) | 1.48; 15.0 to 15.5 |
-| K = half the cell count | 0.96; 11.75 to 12.25 | 1.09; 13.5 to 18.75 | 1.72; 13.0 to 13.5 |
-
-It was reverted: on thin links it delays the last sites and still exceeds the ceiling. Not tried: keep the announcements, which
-are small, and let a cell coordinate its requests for the proof.
+Turns alone delayed the last sites by 2 s on thin links, in an earlier attempt that was reverted. So a closed cell's relays now combine
+incomplete proofs, an announcement goes to 4 hosts of which the first to ask gets the proof, and a new witness notifies 4 of its own site at once.
 
 ## Tests
 
 `first_election_stays_below_the_ceiling` and `election_among_many_sites_stays_below_the_ceiling`, in
-`tests/sim/lease_requirements_test.cpp`, are expected failures.
+`tests/sim/lease_requirements_test.cpp`, peaked at 1.22 and 1.58 Mbit/s without the fix.

@@ -19,8 +19,9 @@ inline std::uint64_t read_environment_integer(const char* name, std::uint64_t de
 }
 
 // Each test runs once per seed. TOCSIN_FIRST_SEED and TOCSIN_SEED_COUNT choose other seeds.
-inline auto list_seeds(std::uint64_t default_count = 5) {
-  const std::uint64_t first_seed = read_environment_integer("TOCSIN_FIRST_SEED", 0);
+inline auto list_seeds(std::uint64_t default_count = 5, std::uint64_t default_first_seed = 0) {
+  const std::uint64_t first_seed =
+      read_environment_integer("TOCSIN_FIRST_SEED", default_first_seed);
   return testing::Range(first_seed,
                         first_seed + read_environment_integer("TOCSIN_SEED_COUNT", default_count));
 }

@@ -234,6 +234,32 @@ TEST_P(Lease, roster_that_replaces_every_witness_closes_no_gate) {
   EXPECT_EQ(fleet_->sum_counter(&Counters::lease_lapse_count), 0);
 }
 
+using StaggeredStart = FleetFixture;
+
+// On this seed, host 30 sends its first demand before the relays with the next turns have started.
+TEST_P(StaggeredStart, repeated_demand_reaches_every_relay) {
+  start_fleet(make_sites({60, 40}));
+  get_host(0).send_trigger({});
+  ASSERT_TRUE(wait_until_protected());
+  for (SimulatedHost& host : fleet_->get_hosts()) host.cut_power();
+  fleet_->start_agents(5ms);
+  fleet_->run_for(700ms);
+  EXPECT_GT(get_host(30).get_status().heard_witnesses.size(), 1);
+}
+
+using StandbyCommittee = FleetFixture;
+
+TEST_P(StandbyCommittee, opens_without_any_other_host) {
+  create_fleet(make_sites({2500}));
+  const auto& layout = fleet_->get_world().get_membership()->get_layout();
+  for (const HostIndex host : random_.draw_sample(layout.get_committee(1).witnesses, 72))
+    get_host(host).start_agent(random_.draw_index(5000) * 1ms);
+  fleet_->run_for(5s);
+  const TimePoint start_time = fleet_->get_time();
+  EXPECT_TRUE(wait_until_serving(30s));
+  fmt::print("opening_ms={}\n", to_milliseconds(fleet_->get_time() - start_time));
+}
+
 using RollingRestart = FleetFixture;
 
 TEST_P(RollingRestart, closes_no_other_host) {
@@ -284,6 +310,8 @@ TEST_P(Lease, hosts_that_a_roster_adds_count_once_they_have_given_a_quorum) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seed, Lease, list_seeds());
+INSTANTIATE_TEST_SUITE_P(Seed, StaggeredStart, testing::Values(71001));
+INSTANTIATE_TEST_SUITE_P(Seed, StandbyCommittee, list_seeds(3, 31));
 INSTANTIATE_TEST_SUITE_P(Seed, RollingRestart, list_seeds(8));
 
 }  // namespace

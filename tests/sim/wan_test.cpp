@@ -242,7 +242,7 @@ TEST_P(Wan, single_relay_repeats_alerts_at_half_loss) {
     settings_.seed = 50 * GetParam() + index;
     late_count += send_alerts_through_single_relay(0.5) ? 0 : 1;
   }
-  EXPECT_LE(late_count, 1);
+  EXPECT_EQ(late_count, 0);
 }
 
 TEST_P(Wan, host_of_a_small_fleet_gets_an_alert_from_any_relay_that_it_can_reach) {

@@ -1,4 +1,4 @@
-"""Simulator cases that only odd seeds run, and that miss their limit."""
+"""Simulator cases that miss their limit."""
 
 import os
 import subprocess
@@ -10,9 +10,10 @@ from harness.cluster import BINARY_DIRECTORY
 
 @pytest.mark.xfail(raises=AssertionError, reason="see Known issues in README.md")
 def test_site_serves_within_three_seconds_of_a_heal_among_liars():
-    name = "*site_serves_within_three_seconds_of_a_heal_at_15_percent_loss*"
+    name = "*site_serves_within_three_seconds_of_a_heal_among_liars*"
+    options = [f"--gtest_filter={name}", "--gtest_also_run_disabled_tests"]
     result = subprocess.run(
-        [BINARY_DIRECTORY / "sim_tests", f"--gtest_filter={name}"],
+        [BINARY_DIRECTORY / "sim_tests", *options],
         env={**os.environ, "TOCSIN_FIRST_SEED": "1", "TOCSIN_SEED_COUNT": "1"},
         capture_output=True,
         text=True,

@@ -12,6 +12,8 @@ constexpr std::size_t kTicksPerAttempt = 10s / kTick;
 constexpr std::size_t kCellVotesPerTick = 36;
 constexpr std::size_t kMaxVotesPerTick = kMaxWitnessCount / kTicksPerAttempt + 1;
 constexpr Duration kCellAnnouncementInterval = 500ms;
+// Most receivers have the epoch already, and only the first that asks gets the proof.
+constexpr std::size_t kAnnouncedHostCount = 4;
 
 }  // namespace
 
@@ -23,8 +25,7 @@ void CommitteeElection::run_tick() {
   stalled_tick_count_ = has_quorum ? 0 : stalled_tick_count_ + 1;
   if (stalled_tick_count_ >= kTicksPerAttempt) send_own_votes();
   // Hostile hosts can show a proof to one cell alone, which may have no honest witness.
-  if (state_.epoch > 0 &&
-      (state_.table.find_own_entry() != nullptr || state_.is_relay(context_.self)))
+  if (state_.epoch > 0 && (is_current_witness() || state_.is_relay(context_.self)))
     announce_epoch();
 }
 
@@ -39,8 +40,8 @@ void CommitteeElection::observe_epoch(HostIndex host, Epoch epoch) {
 void CommitteeElection::handle_notice(HostIndex host, const EpochNotice& notice) {
   observe_epoch(host, notice.epoch);
   if (notice.epoch >= state_.epoch) return;
-  if (host == announced_host_) {
-    announced_host_.reset();
+  if (std::ranges::count(announced_hosts_, host) > 0) {
+    announced_hosts_.clear();
   } else if (!context_.membership->is_same_site(context_.self, host) ||
              !local_limiter_.try_add_cost(context_.current_time, 1ms, 1s)) {
     return;
@@ -62,6 +63,7 @@ void CommitteeElection::handle_votes(HostIndex host, const EpochVotes& message) 
   const auto& witnesses = state_.get_layout().get_committee(message.epoch).witnesses;
   const Bytes signed_vote = encode_signed_vote(context_.membership->get_version(), message.epoch);
   auto& votes = votes_[message.epoch];
+  EpochVotes new_votes{message.epoch};
   for (const auto& [witness_index, signature] : message.votes) {
     if (votes.contains(witness_index)) continue;
     if (witness_index >= witnesses.size() ||
@@ -72,10 +74,19 @@ void CommitteeElection::handle_votes(HostIndex host, const EpochVotes& message) 
       return;
     }
     votes[witness_index] = signature;
+    new_votes.votes.push_back({witness_index, signature});
   }
+  // The relays combine the incomplete proofs that different hosts receive over a lossy link.
+  if (stalled_tick_count_ > 0 && !new_votes.votes.empty() &&
+      state_.get_layout().get_cell(host) != state_.get_cell())
+    state_.send_datagram(state_.relays, std::move(new_votes));
   if (2 * votes.size() < kMaxWitnessCount) return;
   votes_.erase(votes_.begin(), votes_.find(message.epoch));
   state_.set_epoch(message.epoch);
+  // The hosts of a cell adopt an epoch together, and each announcement may cost a proof of 4.4 kB.
+  announcement_limiter_ = {};
+  announcement_limiter_.add_cost(context_.current_time, compute_announcement_offset());
+  if (is_current_witness()) notify_site_witnesses();
 }
 
 void CommitteeElection::send_own_votes() {
@@ -104,18 +115,47 @@ void CommitteeElection::send_own_votes() {
                                     copy_to_array<Signature>(signature)}}});
 }
 
+// Proofs for the other cells of this site cross no WAN link, so they need not wait for a turn.
+void CommitteeElection::notify_site_witnesses() {
+  std::vector<HostIndex> hosts = state_.get_layout().get_committee(state_.epoch).witnesses;
+  std::erase_if(hosts, [&](HostIndex host) {
+    return !context_.membership->is_same_site(context_.self, host);
+  });
+  for (std::size_t count = 0; count < kAnnouncedHostCount; ++count)
+    state_.send_datagram(state_.draw_host(hosts), EpochNotice{state_.epoch});
+}
+
+Duration CommitteeElection::compute_announcement_offset() const {
+  if (!is_current_witness()) {
+    return kCellAnnouncementInterval *
+           (std::ranges::find(state_.relays, context_.self) - state_.relays.begin());
+  }
+  const auto& witnesses = state_.get_layout().get_committee(state_.epoch).witnesses;
+  return kCellAnnouncementInterval * std::ranges::count_if(witnesses, [&](HostIndex host) {
+           return host < context_.self && state_.get_layout().get_cell(host) == state_.get_cell();
+         });
+}
+
 void CommitteeElection::announce_epoch() {
-  const auto sender_count = static_cast<Duration::rep>(state_.table.find_own_entry() != nullptr
-                                                           ? count_cell_witnesses(state_.epoch)
-                                                           : state_.relays.size());
+  const auto sender_count = static_cast<Duration::rep>(
+      is_current_witness() ? count_cell_witnesses(state_.epoch) : state_.relays.size());
   const Duration interval = std::max<Duration>(1s, sender_count * kCellAnnouncementInterval);
   if (!announcement_limiter_.try_add_cost(context_.current_time, interval, {})) return;
-  const auto hosts =
-      state_.get_layout().get_cell_hosts(context_.random.draw_index(state_.plans.size()));
   // The new witnesses need it first, and are more likely to be running.
   const auto& witnesses = state_.get_layout().get_committee(state_.epoch).witnesses;
-  announced_host_ = state_.draw_host(context_.random.draw_index(2) == 0 ? hosts : witnesses);
-  state_.send_datagram(*announced_host_, EpochNotice{state_.epoch});
+  announced_hosts_.clear();
+  if (context_.random.draw_index(2) == 0) announced_hosts_.push_back(state_.draw_host(witnesses));
+  while (announced_hosts_.size() < kAnnouncedHostCount) {
+    announced_hosts_.push_back(state_.draw_host(
+        state_.get_layout().get_cell_hosts(context_.random.draw_index(state_.plans.size()))));
+  }
+  state_.send_datagram(announced_hosts_, EpochNotice{state_.epoch});
+}
+
+bool CommitteeElection::is_current_witness() const {
+  const WitnessEntry* entry = state_.table.find_own_entry();
+  return entry != nullptr &&
+         (entry->committee_mask & state_.table.get_committees().front().mask) != 0;
 }
 
 std::size_t CommitteeElection::count_cell_witnesses(Epoch epoch) const {

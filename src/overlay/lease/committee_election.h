@@ -27,7 +27,12 @@ class CommitteeElection {
 
  private:
   void send_own_votes();
+  // Requires is_current_witness().
+  void notify_site_witnesses();
+  // From the adoption of an epoch to this host's turn among the cell's witnesses or relays.
+  [[nodiscard]] Duration compute_announcement_offset() const;
   void announce_epoch();
+  [[nodiscard]] bool is_current_witness() const;
   // What a witness sends shrinks in this proportion, so that its cell's total does not grow.
   [[nodiscard]] std::size_t count_cell_witnesses(Epoch epoch) const;
 
@@ -40,7 +45,7 @@ class CommitteeElection {
   RateLimiter local_limiter_;
   RateLimiter remote_request_limiter_;
   RateLimiter announcement_limiter_;
-  std::optional<HostIndex> announced_host_;  // The one host of another cell that may ask for votes.
+  std::vector<HostIndex> announced_hosts_;  // One of them may ask for votes from another site.
 };
 
 }  // namespace tocsin::overlay::lease

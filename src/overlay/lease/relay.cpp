@@ -121,7 +121,12 @@ void Relay::take_turn() {
   if (!state_.is_relay(context_.self)) return demands_.clear();
   std::erase_if(demands_, [](const auto& demand) { return !demand.second.content.is_urgent; });
   // Statements renew a lease sooner than a boost does.
-  if (is_boost_due() && !state_.is_urgent) return send_boost_requests();
+  if (is_boost_due() && !state_.is_urgent) {
+    // A substitute has so few turns that a boost can be due in each. Demands get half of them.
+    const bool is_substitute = state_.get_layout().get_rank(context_.self) >= kRelayCount;
+    if (!is_substitute || demands_.empty() || context_.random.draw_index(2) == 0)
+      return send_boost_requests();
+  }
   if (demands_.empty()) return;
   // One hostile host can demand rounds without end. It gets every second one.
   if (!demands_.contains(context_.self) &&
@@ -186,11 +191,12 @@ void Relay::send_requests() {
   }
   std::size_t budget = request_budget_;
   const std::vector<RequestRate> rates = select_request_rates();
+  const Duration sweep_interval = estimate_sweep_interval(witnesses, rates);
   for (WitnessEntry* entry : witnesses) {
     std::size_t count = 1;
     if (entry->cell != state_.get_cell()) {
       const bool has_spare_budget = budget > remote_count-- && !context_.is_lease_open;
-      count = take_requests(*entry, rates[entry->cell],
+      count = take_requests(*entry, rates[entry->cell], sweep_interval,
                             has_spare_budget ? kClosedCopyCount : std::min<std::size_t>(budget, 1));
       budget -= count;
       if (count > 0) witness_cursor_ = entry - entries.data() + 1;
@@ -226,15 +232,39 @@ std::vector<RequestRate> Relay::select_request_rates() const {
   return rates;
 }
 
-std::size_t Relay::take_requests(WitnessEntry& entry, RequestRate rate, std::size_t max_count) {
+// The plan assumes that rounds ask every witness. They skip those that no host needs or that have
+// no budget, so a handover's long planned sweep would let all cells spend their credit at once.
+Duration Relay::estimate_sweep_interval(std::span<WitnessEntry* const> witnesses,
+                                        std::span<const RequestRate> rates) const {
+  const CellPlan& plan = state_.get_plan();
+  const Duration planned_interval = scale_interval(plan.sweep_interval);
+  if (state_.table.get_entries().size() <= kMaxWitnessCount) return planned_interval;
+  const Duration turn_interval = scale_interval(plan.round_interval);
+  std::size_t budget = 0;
+  for (Duration interval = turn_interval; interval < planned_interval; interval += turn_interval) {
+    budget += plan.round_request_count;
+    double request_count = 0;
+    for (const WitnessEntry* entry : witnesses) {
+      if (entry->cell == state_.get_cell()) continue;
+      request_count += std::min(
+          1.0, 1.0 * interval /
+                   state_.get_request_interval(state_.get_cell(), entry->cell, rates[entry->cell]));
+    }
+    if (request_count <= static_cast<double>(budget)) return interval;
+  }
+  return planned_interval;
+}
+
+std::size_t Relay::take_requests(WitnessEntry& entry, RequestRate rate, Duration sweep_interval,
+                                 std::size_t max_count) {
   const Duration interval = state_.get_request_interval(state_.get_cell(), entry.cell, rate);
   // Relays that start together must not all spend a long interval's request at once.
   if (entry.request_limiter.is_unused()) {
     entry.request_limiter.add_cost(get_time(), context_.random.draw_duration(interval));
   }
-  const Duration period = scale_interval(state_.get_plan().sweep_interval);
   std::size_t count = 0;
-  while (count < max_count && entry.request_limiter.try_add_cost(get_time(), interval, period)) {
+  while (count < max_count &&
+         entry.request_limiter.try_add_cost(get_time(), interval, sweep_interval)) {
     ++count;
   }
   return count;

@@ -56,8 +56,11 @@ class Relay : public Role {
   void send_requests();
   // Returns how many requests the witness's budget allows now, up to `max_count`.
   [[nodiscard]] std::size_t take_requests(WitnessEntry& entry, RequestRate rate,
-                                          std::size_t max_count);
+                                          Duration sweep_interval, std::size_t max_count);
   [[nodiscard]] std::vector<RequestRate> select_request_rates() const;  // By CellIndex.
+  // The time in which this relay's rounds visit each of `witnesses`. It limits the request credit.
+  [[nodiscard]] Duration estimate_sweep_interval(std::span<WitnessEntry* const> witnesses,
+                                                 std::span<const RequestRate> rates) const;
   void schedule_delivery(Round& round);
   void deliver_statements(Round& round);
   [[nodiscard]] bool is_boost_due() const;

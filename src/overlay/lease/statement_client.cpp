@@ -32,7 +32,8 @@ void StatementClient::demand_statements() {
   const bool is_frequent = demand_count_ > 0 && get_time() < demand_time_ + kMaxDemandInterval / 4;
   ++demand_count_;
   demand_time_ = get_time();
-  if (is_frequent) return state_.send_to_some_relays(demand_count_, make_demand());
+  if (is_frequent && state_.is_late())
+    return state_.send_to_some_relays(demand_count_, make_demand());
   state_.send_datagram(state_.relays, make_demand());
 }
 
