@@ -260,7 +260,10 @@ Result<> Agent::replace_services() {
   for (const ServiceConfig& config : configs) {
     if (services_.contains(config.name)) continue;
     auto service = std::make_unique<ProtectedService>(context_, get_catalog(config.name), config,
-                                                      [this] { announce_builds(); });
+                                                      [this, name = config.name] {
+                                                        record_filter_states(name);
+                                                        announce_builds();
+                                                      });
     if (const Result<> start = service->start_supervisor(config_); !start) {
       result = make_error("{}: service={}: {}", config_.path.string(), config.name,
                           start.error().message);
@@ -287,25 +290,32 @@ void Agent::follow_service_renames() {
   }
 }
 
-// A rollback brings back a retired filter without saving it again.
-void Agent::record_restored_filters() {
+// A build that ran before needs no new verdict, and a disablement can end while the agent is off.
+// Neither logs a change, so the state is logged whenever a service reports its build.
+void Agent::record_filter_states(const std::string& service) {
+  const FilterCatalog& catalog = get_catalog(service);
   // Writing an event changes the history.
   const auto bugs = incidents_.get_bugs();
+  std::vector<BugId> saved_ids;
   for (const fleet_wire::BugReport& bug : bugs) {
-    const ProtectedService* service = find_service(bug.service());
     const Result<BugId> bug_id = BugId::from_bytes(bug.filter_id());
-    if (!bug.is_retired() || service == nullptr || !bug_id ||
-        !service->get_catalog().get_records().contains(*bug_id))
-      continue;
-    events_.write_event("filter_restored",
-                        {{"service", bug.service()},
-                         {"filter_id", bug_id->to_hex()},
-                         {"disabled", service->get_catalog().is_disabled(*bug_id)}});
+    if (bug.service() != service || !bug_id) continue;
+    const Result<AlertId> alert_id = AlertId::from_bytes(bug.alert_id());
+    if (catalog.has_saved_filter(*bug_id)) saved_ids.push_back(*bug_id);
+    if (bug.is_retired() || !alert_id || !catalog.is_patched_bug(*bug_id, *alert_id)) continue;
+    events_.write_event(
+        "filter_retired",
+        {{"service", service}, {"filter_id", bug_id->to_hex()}, {"alert_id", alert_id->to_hex()}});
+  }
+  // These come last, because a report takes the latest event of all the filter IDs of a bug.
+  for (const BugId& bug_id : saved_ids) {
+    events_.write_event("filter_restored", {{"service", service},
+                                            {"filter_id", bug_id.to_hex()},
+                                            {"disabled", catalog.is_disabled(bug_id)}});
   }
 }
 
 void Agent::announce_builds() {
-  record_restored_filters();
   std::vector<overlay::ServiceBuild> builds;
   for (const auto& [name, service] : services_) {
     if (const auto& start = service->get_last_start()) builds.push_back({name, start->build_id});

@@ -85,7 +85,7 @@ class Agent final : private overlay::HostEnvironment {
   void configure_services(Config config, CompletionHandler handler);
   Result<> replace_services();
   void follow_service_renames();
-  void record_restored_filters();
+  void record_filter_states(const std::string& service);
   void announce_builds();
   void schedule_guard_poll();
   // These four are in directive_effects.cpp.

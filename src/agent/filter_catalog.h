@@ -91,6 +91,12 @@ class FilterCatalog {
   [[nodiscard]] std::vector<AlertId> list_unchecked_alerts() const;
   [[nodiscard]] bool needs_check(const AlertId& alert_id) const;
   [[nodiscard]] bool is_demoted_alert(const AlertId& alert_id) const;
+  // True if `alert_id` proved `bug_id` on another build, and was refuted on the loaded one.
+  [[nodiscard]] bool is_patched_bug(const BugId& bug_id, const AlertId& alert_id) const;
+  // True if the filter belongs to the loaded build, and a version of it is on disk.
+  [[nodiscard]] bool has_saved_filter(const BugId& bug_id) const {
+    return records_.contains(bug_id) && records_.at(bug_id).has_saved_version;
+  }
   void record_refutation(const AlertId& alert_id);
   // Saves the alert again if damage has removed it and a filter needs it. Returns whether it did.
   bool restore_lost_alert(const Alert& alert);

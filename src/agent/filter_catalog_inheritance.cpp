@@ -118,6 +118,13 @@ bool FilterCatalog::is_demoted_alert(const AlertId& alert_id) const {
          inherited_filters_.at(entry->second).demoted_alert_ids.contains(alert_id);
 }
 
+bool FilterCatalog::is_patched_bug(const BugId& bug_id, const AlertId& alert_id) const {
+  const auto entry = inherited_filters_.find(bug_id);
+  return entry != inherited_filters_.end() && !entry->second.is_demoted() &&
+         !entry->second.has_proof && !records_.contains(bug_id) &&
+         unproven_alerts_.contains(alert_id) && !is_demoted_alert(alert_id);
+}
+
 std::vector<AlertId> FilterCatalog::list_unchecked_alerts() const {
   std::vector<AlertId> alert_ids;
   for (const auto& [alert_id, bug_id] : unproven_alerts_) {

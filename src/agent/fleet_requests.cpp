@@ -52,6 +52,12 @@ std::vector<fleet_wire::BugReport> list_bug_reports(const Agent& agent) {
   return bugs;
 }
 
+bool has_retired_filter(const Agent& agent, const std::string& service_name) {
+  return std::ranges::any_of(agent.get_incidents().get_bugs(), [&](const auto& bug) {
+    return bug.service() == service_name && bug.is_retired();
+  });
+}
+
 // Bugs that reached the host go first, so that the size limit cannot hide them.
 void add_bug_reports(const Agent& agent, std::size_t max_bytes, fleet_wire::SelfReport& report) {
   std::vector<fleet_wire::BugReport> bugs = list_bug_reports(agent);
@@ -64,6 +70,8 @@ void add_bug_reports(const Agent& agent, std::size_t max_bytes, fleet_wire::Self
     if (service != nullptr && bug_id) {
       bug.set_is_disabled(service->get_catalog().is_disabled(*bug_id));
       if (service->get_catalog().get_records().contains(*bug_id)) bug.set_is_retired(false);
+      bug.set_overrides_retirement(service->get_catalog().has_saved_filter(*bug_id) &&
+                                   has_retired_filter(agent, bug.service()));
     }
     *report.add_bugs() = std::move(bug);
     if (report.ByteSizeLong() > max_bytes) return report.mutable_bugs()->RemoveLast();
@@ -108,9 +116,7 @@ fleet_wire::SelfReport make_self_report(const Agent& agent, std::size_t max_byte
     entry.set_disabled_filter_count(filters.disabled_count);
     entry.set_has_retained_filter(!service->get_catalog().list_retained_filters().empty());
     entry.set_has_refuted_alert(service->get_check_count(Verdict::Refuted) > 0);
-    entry.set_has_retired_filter(std::ranges::any_of(
-        agent.get_incidents().get_bugs(),
-        [&](const auto& bug) { return bug.service() == entry.name() && bug.is_retired(); }));
+    entry.set_has_retired_filter(has_retired_filter(agent, name));
     entry.set_has_warning(
         has_host_warning ||
         !list_service_warnings(agent, *service, agent.get_recent_guard_status(name)).empty());

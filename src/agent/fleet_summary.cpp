@@ -246,7 +246,17 @@ std::string convert_report_to_events(const std::string& host_name, ByteView enco
     write_event("service_configured", service.name(), 0,
                 {{"mode", service.is_observing() ? "observe" : "enforce"}});
   }
-  for (const BugReport& bug : report.bugs()) write_bug_events(bug, write_event);
+  std::uint64_t last_save_time = 0;
+  for (const BugReport& bug : report.bugs()) {
+    write_bug_events(bug, write_event);
+    last_save_time = std::max<std::uint64_t>(last_save_time, bug.save_time());
+  }
+  // After a rollback, the running build's filter is not the one that was saved last.
+  for (const BugReport& bug : report.bugs()) {
+    if (!bug.overrides_retirement()) continue;
+    write_event("filter_restored", bug.service(), last_save_time + 1,
+                {{"filter_id", encode_hex(bug.filter_id())}, {"disabled", bug.is_disabled()}});
+  }
   return lines;
 }
 

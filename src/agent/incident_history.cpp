@@ -105,7 +105,7 @@ void IncidentHistory::add_event(const nlohmann::json& event) {
       bug.set_code_location(event.value("site", ""));
     }
   }
-  if (name == "filter_retired" || name == "filter_restored")
+  if (name == "filter_retired" || name == "filter_restored" || name == "filter_saved")
     bug.set_is_retired(name == "filter_retired");
   if (name == "filter_saved" && bug.save_time() == 0) bug.set_save_time(time);
   // The guard's event also counts the input from which screening raised an alert, and in observe

@@ -29,13 +29,14 @@ void replace_text(EventIndex& index, std::string& field, const std::string& text
   field = text;
 }
 
-std::optional<FilterState> find_filter_state(std::string_view event_name, const Json& event) {
-  if (event_name == "filter_saved" || event_name == "filter_restored")
-    return event.value("disabled", false) ? FilterState::Inactive : FilterState::Active;
-  if (event_name == "filter_enabled") return FilterState::Active;
-  if (event_name == "filter_disabled") return FilterState::Inactive;
-  if (event_name == "filter_retired") return FilterState::Retired;
-  return std::nullopt;
+void update_filter_state(std::string_view name, const Json& event, std::int64_t time_ns,
+                         HostEvidence& host) {
+  const bool is_installed = name == "filter_saved" || name == "filter_restored";
+  if (is_installed) host.is_enabled.update_value({!event.value("disabled", false), time_ns});
+  if (name == "filter_enabled" || name == "filter_disabled")
+    host.is_enabled.update_value({name == "filter_enabled", time_ns});
+  if (is_installed || name == "filter_retired")
+    host.is_retired.update_value({!is_installed, time_ns});
 }
 
 void add_source(const std::string& endpoint, const Occurrences& exploits, EventIndex& index,
@@ -94,8 +95,7 @@ void add_event(const Json& event, EventIndex& index) {
                index, bug);
   }
   if (name == "filter_saved") host.saves.add_occurrences({1, time_ns});
-  if (const auto state = find_filter_state(name, event))
-    host.filter_state.update_value({*state, host_time_ns});
+  update_filter_state(name, event, host_time_ns, host);
 }
 
 }  // namespace

@@ -28,8 +28,6 @@ struct LatestValue {
   }
 };
 
-enum class FilterState : std::uint8_t { Inactive, Active, Retired };
-
 // Repeated events of one kind.
 struct Occurrences {
   std::uint64_t count = 0;
@@ -42,7 +40,9 @@ struct Occurrences {
 struct HostEvidence {
   Occurrences exploits;  // Those that reached the live service.
   Occurrences saves;
-  LatestValue<FilterState> filter_state;
+  // These are independent, because a directive also disables and enables retired filters.
+  LatestValue<bool> is_enabled;
+  LatestValue<bool> is_retired;
 };
 
 struct BugEvidence {

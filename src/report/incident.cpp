@@ -44,7 +44,8 @@ void merge_evidence(const BugEvidence& other, BugEvidence& bug) {
     HostEvidence& host = bug.hosts_by_name[name];
     host.exploits.add_occurrences(evidence.exploits);
     host.saves.add_occurrences(evidence.saves);
-    host.filter_state.update_value(evidence.filter_state);
+    host.is_enabled.update_value(evidence.is_enabled);
+    host.is_retired.update_value(evidence.is_retired);
   }
   bug.events.add_occurrences(other.events);
   bug.blocked_count += other.blocked_count;
@@ -80,10 +81,9 @@ std::string_view classify_host(const EventIndex& index, const std::string& servi
   if (modes == index.service_modes_by_host.end()) return "unknown";
   if (evidence.exploits.count > 0) return "infected";
   const auto is_observing = modes->second.find(service);
-  const FilterState state = evidence.filter_state.value;
-  if (is_observing == modes->second.end() || state == FilterState::Retired) return "patched";
+  if (is_observing == modes->second.end() || evidence.is_retired.value) return "patched";
   if (is_observing->second.value) return "observing";
-  return state == FilterState::Active ? "protected" : "unprotected";
+  return evidence.is_enabled.value ? "protected" : "unprotected";
 }
 
 // Returns the roster's hosts and then the others that logged an event. Fills site_names.

@@ -3,10 +3,12 @@
 import json
 import shutil
 import signal
+import time
 
 from harness.cluster import TOY_DIRECTORY, run_tocsin, wait_until
 from tests.system import freight
 from tests.system.freight import FREIGHT
+from tests.system.test_directives import issue_directive
 from tests.system.test_host_faults import wait_for_warning
 from tests.system.test_operator_state import read_inventory, replace_config_text, sign_roster
 
@@ -59,6 +61,72 @@ def test_report_follows_a_rollback_and_a_disablement(create_cluster):
 def test_disablement_follows_a_hardened_rebuild(create_cluster):
     change_build = disable_filter_after_rollback(create_cluster)
     change_build("freightd-hardened", "filter_saved", "unprotected")
+
+
+def start_updatable_host(create_cluster):
+    origin, host = cluster = create_cluster(2)
+    origin.add_toy(FREIGHT)
+    install_program(host.directory / "freightd", "freightd")
+    host.add_toy(FREIGHT, command=[host.directory / "freightd", "{port}"])
+    cluster.start()
+    freight.protect_cluster(cluster)
+    return cluster
+
+
+def switch_build(host, name, awaited_event):
+    event_count = len(host.read_events(awaited_event))
+    install_program(host.directory / "freightd", name)
+    host.run("service", "restart", FREIGHT.name)
+    wait_until(lambda: len(host.read_events(awaited_event)) > event_count)
+
+
+def start_agent(cluster):
+    _, host = cluster
+    event_count = len(host.read_events("service_started"))
+    cluster.start([host])
+    wait_until(lambda: len(host.read_events("service_started")) > event_count)
+
+
+def assert_reported_state(cluster, expected_state):
+    _, host = cluster
+    log_report = json.loads(run_tocsin("report", cluster.directory, "--json").stdout)
+    assert log_report["hosts"][1]["state"] == expected_state
+    assert host.query("report", "--fleet")["hosts"][1]["state"] == expected_state
+
+
+def test_report_follows_builds_that_ran_before(create_cluster):
+    _, host = cluster = start_updatable_host(create_cluster)
+    for name, awaited_event, expected_state in [
+        ("freightd-hardened", "filter_saved", "protected"),
+        ("freightd-patched", "filter_retired", "patched"),
+        ("freightd", "service_started", "protected"),
+        ("freightd-patched", "service_started", "patched"),
+    ]:
+        switch_build(host, name, awaited_event)
+        assert_reported_state(cluster, expected_state)
+    host.stop(signal.SIGTERM)
+    start_agent(cluster)
+    assert_reported_state(cluster, "patched")
+
+
+def test_directive_does_not_hide_a_patch_in_the_report(create_cluster):
+    _, host = cluster = start_updatable_host(create_cluster)
+    switch_build(host, "freightd-patched", "filter_retired")
+    issue_directive(cluster, "disable-filters", "--all", "--for", "5s")
+    wait_until(lambda: host.read_events("filter_disabled"))
+    assert_reported_state(cluster, "patched")
+    wait_until(lambda: host.read_events("filter_enabled"))
+    assert_reported_state(cluster, "patched")
+
+
+def test_report_follows_a_disablement_that_ended_while_the_agent_was_off(create_cluster):
+    _, host = cluster = start_updatable_host(create_cluster)
+    host.run("filter", "disable", host.query("filter", "list")[0]["id"], "--for", "3s")
+    expiry_time = time.time() + 3
+    host.stop(signal.SIGTERM)
+    wait_until(lambda: time.time() > expiry_time)
+    start_agent(cluster)
+    assert_reported_state(cluster, "protected")
 
 
 def test_fleet_report_has_a_filter_that_the_incident_history_lacks(create_cluster):
