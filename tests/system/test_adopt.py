@@ -149,3 +149,63 @@ def test_missing_ipv6_rule_is_a_listener_error(host):
     host.run("service", "adopt", "nginx", "--apply")
     host.run_shell("ip -6 rule flush table 17400")
     assert "replies from ::1" in host.get_service_status()["listener_error"]
+
+
+FORKING_SERVER = """
+import os, socket, time
+listener = socket.create_server(("127.0.0.1", 7000))
+while True:
+    with listener.accept()[0] as client:
+        if client.recv(64) == b"job" and os.fork() == 0:
+            os.closerange(3, 64)
+            time.sleep(600)
+        client.sendall(b"ok")
+"""
+
+
+def start_forking_server(host, settings):
+    host.write_file("/opt/server.py", FORKING_SERVER)
+    unit = f"[Service]\nExecStart=/usr/bin/python3 /opt/server.py\n{settings}\n"
+    host.write_file("/etc/systemd/system/local.service", unit)
+    host.start_unit("local")
+    wait_until(lambda: send_request(host, "ping"))
+
+
+def send_request(host, text):
+    script = f"exec 3<>/dev/tcp/127.0.0.1/7000; printf {text} >&3; cat <&3"
+    return host.run_shell(f"timeout 20 bash -c '{script}'", check=False).stdout
+
+
+def test_unit_that_precedes_the_network_target_starts_at_boot(host):
+    units = "local.service tocsin.service tocsin-guard.service network.target"
+    start_forking_server(host, "[Unit]\nBefore=network.target")
+    host.run("service", "adopt", "local", "--apply")
+    for unit in units.split():
+        host.run_shell(f"systemctl stop {unit}")
+    host.write_file("/etc/systemd/system/boot.target", f"[Unit]\nWants={units}\nAfter={units}\n")
+    host.start_unit("boot.target")
+    assert host.run_shell(f"systemctl is-active {units}").stdout.split() == ["active"] * 4
+    wait_until(lambda: send_request(host, "ping"))
+
+
+def test_unit_that_precedes_the_agent_is_refused(host):
+    start_forking_server(host, "[Unit]\nDefaultDependencies=no\nBefore=sysinit.target")
+    assert "before tocsin.service" in host.run("service", "adopt", "local", check=False).stderr
+
+
+def test_second_adoption_omits_the_supervisor_of_a_remaining_job(host):
+    start_forking_server(host, "KillMode=process")
+    expected_table = host.query("service", "adopt", "local")["service_table"]
+    host.run("service", "adopt", "local", "--apply")
+    assert send_request(host, "job") == "ok"
+    host.run("service", "adopt", "local", "--undo")
+    wait_until(lambda: send_request(host, "ping"))
+    assert host.query("service", "adopt", "local")["service_table"] == expected_table
+
+
+def test_helper_in_a_shared_directory_adds_only_itself(host):
+    host.run_shell("cp /bin/sleep /usr/libexec/helper")
+    command = "/sbin/start-stop-daemon --start --background --exec /usr/libexec/helper -- 600"
+    start_forking_server(host, f"ExecStartPost={command}")
+    wait_until(lambda: "helper" in host.run_shell("ps -eo comm").stdout.split())
+    assert '"/usr/libexec/helper"' in host.query("service", "adopt", "local")["service_table"]

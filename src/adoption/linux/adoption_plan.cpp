@@ -45,6 +45,9 @@ Result<> check_unit(const RunningUnit& unit) {
     return make_error("it already runs under Tocsin");
   if (command.find('@') < command.find_first_not_of("-+!:@"))
     return make_error("the prefix @ of ExecStart= is not supported");
+  if (unit.precedes_agent)
+    return make_error("Before={} orders it before tocsin.service, which must start first",
+                      unit.get_property("Before"));
   return {};
 }
 
@@ -151,6 +154,12 @@ std::string format_extra_listeners(const std::vector<UnitSocket>& listeners,
   return text;
 }
 
+// The content of these depends on the host's other packages, and must not enter the build ID.
+bool is_shared_directory(const Path& directory) {
+  return directory.parent_path() == "/usr" || directory == "/usr/lib/x86_64-linux-gnu" ||
+         directory == "/usr/lib/systemd";
+}
+
 std::string format_replica_table(const RunningUnit& unit, const std::string& server,
                                  const Path& program) {
   std::set<std::string> files = unit.public_configuration_directories;
@@ -162,7 +171,8 @@ std::string format_replica_table(const RunningUnit& unit, const std::string& ser
     // A package's private directory holds further helpers, which run only on demand.
     const bool is_private_helper = executable.native().starts_with("/usr/lib");
     if (executable == server || !is_private_helper) continue;
-    files.insert(executable.parent_path());
+    const Path directory = executable.parent_path();
+    files.insert(is_shared_directory(directory) ? executable : directory);
     has_helpers = true;
   }
   // The live service starts its helpers once, and a replica in each replay.

@@ -96,6 +96,29 @@ bool is_public_directory(const Path& directory) {
   return !error && is_public(directory);
 }
 
+std::vector<std::string> parse_unit_names(const std::string& text) {
+  std::vector<std::string> names = split_words(text, " \n");
+  for (std::string& name : names) {
+    // A name with an escape sequence is quoted, and its backslashes are doubled.
+    std::erase(name, '"');
+    for (std::size_t offset = 0; (offset = name.find("\\\\", offset)) != std::string::npos;)
+      name.erase(offset++, 1);
+  }
+  return names;
+}
+
+Result<bool> is_ordered_before_agent(const std::string& unit_name) {
+  std::set<std::string> later_names;
+  for (std::vector<std::string> names = {unit_name}; !names.empty();) {
+    names.insert(names.begin(), {"show", "--value", "--property=Before", "--"});
+    TOCSIN_ASSIGN_OR_RETURN(output, run_systemctl(std::exchange(names, {})));
+    for (const std::string& name : parse_unit_names(output)) {
+      if (later_names.insert(name).second) names.push_back(name);
+    }
+  }
+  return later_names.contains("tocsin.service");
+}
+
 }  // namespace
 
 std::string RunningUnit::get_property(const std::string& name) const {
@@ -129,11 +152,7 @@ Result<std::vector<std::string>> list_dependent_units(const std::string& unit_na
         run_systemctl({"show", "--value",
                        "--property=RequiredBy,RequisiteOf,BoundBy,ConsistsOf,PropagatesStopTo",
                        "--", names[index]}));
-    for (std::string name : split_words(output, " \n")) {
-      // A name with an escape sequence is quoted, and its backslashes are doubled.
-      std::erase(name, '"');
-      for (std::size_t offset = 0; (offset = name.find("\\\\", offset)) != std::string::npos;)
-        name.erase(offset++, 1);
+    for (std::string& name : parse_unit_names(output)) {
       if (name.starts_with("tocsin-stop-record@")) continue;  // The drop-in file starts it.
       if (std::ranges::count(names, name) == 0 && run_systemctl({"is-active", "--", name}))
         names.push_back(std::move(name));
@@ -204,6 +223,8 @@ Result<RunningUnit> inspect_unit(const std::string& unit_name) {
         unit_name);
   TOCSIN_ASSIGN_OR_RETURN(text, run_systemctl({"cat", "--", unit_name}));
   unit.start_commands = parse_start_commands(text);
+  TOCSIN_ASSIGN_OR_RETURN(precedes_agent, is_ordered_before_agent(unit_name));
+  unit.precedes_agent = precedes_agent;
   std::set<std::string> names = unit.executables;
   names.insert(unit_name.substr(0, unit_name.find_first_of("@.")));
   for (const Path name : names) {

@@ -30,6 +30,7 @@ struct RunningUnit {
   std::set<std::string> public_configuration_directories;
   std::set<std::string> data_directories;  // Those in /var/lib with a file that the unit has open.
   bool uses_pam = false;
+  bool precedes_agent = false;  // A chain of Before= leads from it to tocsin.service.
 
   [[nodiscard]] std::string get_property(const std::string& name) const;
 };
