@@ -6,7 +6,7 @@ import pytest
 
 from harness.cluster import TIMEOUT_SECONDS, wait_until
 from tests.windows.test_main_job import SERVICE
-from tests.windows.wine import exchange
+from tests.windows.wine import WINDOWS_DIRECTORY, exchange
 
 
 def test_udp_socket_keeps_the_number_of_a_guarded_tcp_port(cluster):
@@ -38,7 +38,6 @@ def test_client_reaches_the_second_socket_of_a_port(cluster):
         assert connection.recv(64) == b"0\n"
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="see Known issues in README.md")
 def test_datagram_reaches_the_second_socket_of_a_port(cluster):
     host = cluster.hosts[0]
     host.add_service(
@@ -50,3 +49,33 @@ def test_datagram_reaches_the_second_socket_of_a_port(cluster):
     )
     cluster.start()
     assert exchange(host, b"P\n", "udp", timeout=5) == b"0\n"
+
+
+@pytest.mark.parametrize(
+    "first_address, further_addresses, environment",
+    [
+        ("0.0.0.0", ["127.0.0.1", "127.0.0.3"], []),
+        ("::", ["0.0.0.0"], []),
+        ("::", ["0.0.0.0"], ["AWAITS_CLIENT=1"]),
+    ],
+)
+def test_client_of_a_further_port_reaches_its_socket(
+    cluster, first_address, further_addresses, environment
+):
+    host, unused_host, linux_host = cluster.hosts
+    program_path = WINDOWS_DIRECTORY / "fixtures/patterns/address-service.exe"
+    command = [f"Z:{program_path}", first_address, "{port}"]
+    for address in further_addresses:
+        command += [address, str(linux_host.port)]
+    host.add_service(name="fixture", listen=host.listen, command=command, environment=environment)
+    host.append_config(
+        f'[[service.listener]]\nlisten = "127.0.0.3:{unused_host.port}"\n'
+        f"backend_port = {linux_host.port}\n"
+    )
+    for member in (host, linux_host):
+        member.start()
+    host.wait_until_serving()
+    assert exchange(host, b"\n") == first_address.encode()
+    with socket.create_connection(("127.0.0.3", unused_host.port), TIMEOUT_SECONDS) as connection:
+        connection.sendall(b"\n")
+        assert connection.recv(64) == further_addresses[-1].encode()

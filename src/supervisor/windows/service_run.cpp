@@ -52,7 +52,10 @@ ServiceRun::ServiceRun(const SupervisorSettings& settings, ReplicaSpec spec,
     : spec_(std::move(spec)),
       on_event_(std::move(on_event)),
       hooks_(debugger_.get_process(), debugger_.get_breakpoints(),
-             plan_live_ports(spec_, private_port), std::bind_front(&ServiceRun::handle_exec, this)),
+             plan_live_ports(spec_, private_port), std::bind_front(&ServiceRun::handle_exec, this),
+             [this] {
+               if (is_ready_) on_event_(BuildChange{});
+             }),
       enforcer_(debugger_, EnforcementMode::Live, read_configuration_texts(spec_),
                 [this](const ExecutionFilterHit& hit) {
                   is_ending_ |= hit.action == HitAction::EndedProcess;

@@ -8,7 +8,7 @@
 
 namespace tocsin {
 
-// The service has loaded another module. See ServiceRun::describe_service.
+// The service has loaded another module or has a new route. See ServiceRun::describe_service.
 struct BuildChange {};
 struct ServiceEnd {
   std::string reason;

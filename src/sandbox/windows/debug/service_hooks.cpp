@@ -98,8 +98,8 @@ void ServiceHooks::handle_bind(StoppedThread& thread) {
   thread.registers.Rdx =
       process_.add_constant({reinterpret_cast<const char*>(address.data()), address.size()});
   if (has_other_protocol(*mapping, thread.registers.R9)) return;
-  bound_sockets_[thread.registers.Rcx] = {*mapping,
-                                          {requested_address.to_string(), to_endpoint(address)}};
+  bound_sockets_[thread.registers.Rcx] = {
+      *mapping, {requested_address.to_string(), to_endpoint(address), mapping->protocol}};
   if (mapping->protocol == Protocol::Udp) handle_listen(thread);
 }
 
@@ -114,18 +114,29 @@ void ServiceHooks::handle_listen(const StoppedThread& thread) {
   for (std::size_t index = 0; index < endpoints_.size(); ++index) {
     if (!endpoints_[index] && ports_.listeners[index] == mapping) endpoints_[index] = route.backend;
   }
-  if (mapping != ports_.listeners.front()) return;
-  if (route.backend.address != "::1" && routes_.size() < kMaxBackendRouteCount &&
-      std::ranges::count(routes_, route) == 0) {
-    routes_.push_back(route);
-  }
+  if ((mapping == ports_.listeners.front() && route.backend.address == "::1") ||
+      routes_.size() == kMaxBackendRouteCount || std::ranges::count(routes_, route) != 0)
+    return;
+  const std::vector<BackendRoute> previous_routes = list_routes();
+  routes_.push_back(route);
+  if (on_route_change_ && list_routes() != previous_routes) on_route_change_();
 }
 
 std::vector<BackendRoute> ServiceHooks::list_routes() const {
-  const auto is_default = [this](const BackendRoute& route) {
-    return route.backend == routes_.front().backend;
-  };
-  return std::ranges::all_of(routes_, is_default) ? std::vector<BackendRoute>() : routes_;
+  const PortMapping& first = ports_.listeners.front();
+  std::vector<BackendRoute> routes;
+  std::ranges::copy_if(routes_, std::back_inserter(routes), [&](const BackendRoute& route) {
+    const bool is_first_port =
+        route.protocol == first.protocol && route.backend.port == first.private_port;
+    // Without a route, the guard connects to a further port at the first port's address.
+    const std::string default_address =
+        is_first_port ? route.backend.address : get_endpoint().value_or(Endpoint()).address;
+    return std::ranges::any_of(routes_, [&](const BackendRoute& other) {
+      return other.protocol == route.protocol && other.backend.port == route.backend.port &&
+             other.backend.address != default_address;
+    });
+  });
+  return routes;
 }
 
 // An IPv4 address whose loopback address is taken by another one gets its own, in 127.1.0.0/16.

@@ -20,11 +20,12 @@ class ServiceHooks {
   using ExecHandler = std::function<bool(const ObservedExec&, StoppedThread&)>;
 
   ServiceHooks(TargetProcess& process, Breakpoints& breakpoints, PortPlan ports,
-               ExecHandler on_exec)
+               ExecHandler on_exec, std::function<void()> on_route_change = {})
       : process_(process),
         breakpoints_(breakpoints),
         ports_(std::move(ports)),
         on_exec_(std::move(on_exec)),
+        on_route_change_(std::move(on_route_change)),
         endpoints_(ports_.listeners.size()) {}
 
   [[nodiscard]] Result<> add_hooks(const LoadedModule& module);
@@ -33,7 +34,8 @@ class ServiceHooks {
     return endpoints_.at(listener_index);
   }
   [[nodiscard]] bool has_opened_all_ports() const;
-  // Those of the listening IPv4 sockets. Empty unless they have several private addresses.
+  // Those of each port that has a listening socket at another private address than the guard's
+  // default. The first port's IPv6 sockets have none.
   [[nodiscard]] std::vector<BackendRoute> list_routes() const;
 
  private:
@@ -55,6 +57,7 @@ class ServiceHooks {
   Breakpoints& breakpoints_;
   PortPlan ports_;
   ExecHandler on_exec_;
+  std::function<void()> on_route_change_;
   // By private port and requested address.
   std::map<std::uint16_t, std::map<asio::ip::address, asio::ip::address>> assigned_addresses_;
   std::map<std::uint64_t, BoundSocket> bound_sockets_;  // Until they listen.
