@@ -15,7 +15,7 @@ constexpr std::size_t kMaxCopyCount = 1024;
 void CopiedModules::observe_replica(const std::vector<int>& task_ids) {
   // Most services make no copy, and then need no further reads of /proc.
   if (task_ids.empty() || (std::exchange(has_observed_replica_, true) && copies_.empty())) return;
-  for (const int task_id : std::set{task_ids.front(), task_ids.back()}) observe_task(task_id);
+  for (const int task_id : task_ids) observe_task(task_id);
 }
 
 void CopiedModules::observe_task(int task_id) {

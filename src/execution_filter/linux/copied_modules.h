@@ -13,7 +13,7 @@ class CopiedModules {
  public:
   explicit CopiedModules(std::shared_ptr<BuildImages> images) : images_(std::move(images)) {}
 
-  // Call it with the tasks of each replica before its run.
+  // Call it with one task of each process of a replica, before each run.
   void observe_replica(const std::vector<int>& task_ids);
 
   // Names copies by their content, so that the result is equal in every run and on every host.

@@ -44,7 +44,7 @@ Result<ReplayOutcome> ReplicaBackend::replay_script(const ReplayScript& script,
   // watched addresses come from the other replica.
   if (probes.watch && probes.watch->region == SlotWatch::Region::Stack && !probes.watch->is_guess) {
     if (std::optional<Replica> spare = replicas_.acquire_spare()) {
-      copied_modules_.observe_replica(spare->get_task_ids());
+      copied_modules_.observe_replica(spare->select_task_per_process());
       Result<ReplayOutcome> outcome = spare->replay_script(script, options);
       if (outcome && outcome->write) return outcome;
     }
@@ -213,7 +213,7 @@ void ReplicaBackend::prepare_first_check() {
 Result<Replica> ReplicaBackend::acquire_replica(ReplicaUse use) {
   Result<Replica> replica = replicas_.acquire(use);
   replica_error_ = replica ? "" : replica.error().message;
-  if (replica) copied_modules_.observe_replica(replica->get_task_ids());
+  if (replica) copied_modules_.observe_replica(replica->select_task_per_process());
   return replica;
 }
 

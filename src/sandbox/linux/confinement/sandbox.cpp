@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <mqueue.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -44,15 +43,16 @@ bool wait_unless_interrupted(int descriptor, int interrupt_descriptor) {
   return entries[0].revents != 0;
 }
 
-// `queue` may be write-only.
-bool discard_queue_message(int queue) {
-  const FileDescriptor reader(
-      open(fmt::format("/proc/self/fd/{}", queue).c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
-  mq_attr attributes{};
-  if (syscall(SYS_mq_getsetattr, reader.get(), nullptr, &attributes) != 0) return false;
-  Bytes message(attributes.mq_msgsize, '\0');
-  return syscall(SYS_mq_timedreceive, reader.get(), message.data(), message.size(), nullptr,
-                 nullptr) >= 0;
+// Without randomisation the stack ends at the limit of user space, and the kernel refuses a read
+// whose buffer length crosses that limit. So argc and the vectors move down at each Exec stop.
+void pad_initial_stack(int task_id) {
+  constexpr std::uint64_t kPaddingBytes = 96 << 10;  // The kernel has mapped 128 KiB.
+  std::optional<Registers> registers = read_registers(task_id);
+  if (!registers) return;
+  const Bytes content = read_task_memory(task_id, registers->rsp, kPaddingBytes);
+  registers->rsp -= kPaddingBytes;
+  if (content.size() < kPaddingBytes && write_task_memory(task_id, registers->rsp, content))
+    write_registers(task_id, *registers);
 }
 
 Error describe_setup_failure(const Error& reason) {
@@ -266,8 +266,10 @@ void Sandbox::handle_startup_event(const TaskEvent& event) {
     return;
   }
   if (event.kind == TaskEventKind::Seccomp) observe_startup_syscall(event.task_id);
-  if (event.kind == TaskEventKind::Exec)
+  if (event.kind == TaskEventKind::Exec) {
     limit_process(event.task_id, context_.spec.settings.limits);
+    pad_initial_stack(event.task_id);
+  }
   if (event.kind == TaskEventKind::Syscall && replica_.failure_log)
     replica_.failure_log->observe_syscall_stop(event.task_id);
   resume_replica_task(event, replica_.failure_log && state_ == State::Starting
@@ -305,7 +307,9 @@ void Sandbox::observe_queue_syscall(int task_id, const Registers& registers) {
   const auto& tasks = tasks_.get_tasks();
   if (registers.orig_rax == SYS_mq_timedreceive) {
     const Path path = fmt::format("/proc/{}/fd/{}", task_id, static_cast<int>(registers.rdi));
-    replica_.received_queue_inodes.insert(read_file_metadata(path).inode);
+    const std::uint64_t inode = read_file_metadata(path).inode;
+    replica_.received_queue_inodes.insert(inode);
+    replica_.queue_backlog.deliver_message(inode, task_id, registers);
   }
   if (registers.orig_rax != SYS_mq_timedsend || (replica_.reads_posix_queue && tasks.size() > 1))
     return;
@@ -329,7 +333,7 @@ bool Sandbox::unblock_queue_senders() {
     const FileDescriptor queue =
         duplicate_task_descriptor(task_id, task.process_id, static_cast<int>(call->arguments[0]));
     if (!replica_.received_queue_inodes.contains(read_file_metadata(queue.get()).inode))
-      has_unblocked_sender |= discard_queue_message(queue.get());
+      has_unblocked_sender |= replica_.queue_backlog.take_message(queue.get());
   }
   return has_unblocked_sender;
 }

@@ -8,6 +8,7 @@
 #include "sandbox/linux/binary/stack_unwinder.h"
 #include "sandbox/linux/checkpoint/checkpoint.h"
 #include "sandbox/linux/confinement/failure_log.h"
+#include "sandbox/linux/confinement/queue_backlog.h"
 #include "sandbox/linux/confinement/sandbox_init.h"
 #include "sandbox/linux/confinement/system_files.h"
 #include "sandbox/linux/replay/blocked_tasks.h"
@@ -124,6 +125,7 @@ class Sandbox {
     bool has_signal_descriptor = false;
     bool reads_posix_queue = false;
     std::set<std::uint64_t> received_queue_inodes;  // The queues given to mq_timedreceive.
+    QueueBacklog queue_backlog;
     std::unique_ptr<Checkpoint> checkpoint;
     BlockedTaskScanner scanner;
   };

@@ -1,6 +1,7 @@
 #include "sandbox/linux/confinement/syscall_emulation.h"
 
 #include <fcntl.h>
+#include <linux/capability.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
@@ -71,6 +72,12 @@ std::optional<std::int64_t> run_credential_syscall(int task_id, const Registers&
     case SYS_prctl:
       if (arguments[0] == PR_SET_KEEPCAPS) keeps_capabilities = is_privileged && arguments[1] != 0;
       return std::nullopt;
+    case SYS_capset:
+      // Before its change of group, setpriv writes back the real sets, which never hold CAP_SETGID.
+      if (group_ids[kEffective] == 0) return 0;
+      if (const auto sets = read_task_value<__user_cap_data_struct>(task_id, registers.rsi))
+        keeps_capabilities &= (sets->permitted & CAP_TO_MASK(CAP_SETGID)) != 0;
+      return 0;
     case SYS_getuid:
       return user_ids[kReal];
     case SYS_getgid:

@@ -23,12 +23,11 @@ using Condition = ArgumentCondition::Kind;
 
 // A replica has one user and one process group. These calls appear to succeed, so that a service
 // that drops privileges or daemonises still starts.
-constexpr std::initializer_list<int> kIdentitySyscalls = {SYS_setfsuid, SYS_setfsgid, SYS_capset,
-                                                          SYS_chown,    SYS_fchown,   SYS_lchown,
-                                                          SYS_fchownat, SYS_setpgid};
+constexpr std::initializer_list<int> kIdentitySyscalls = {
+    SYS_setfsuid, SYS_setfsgid, SYS_chown, SYS_fchown, SYS_lchown, SYS_fchownat, SYS_setpgid};
 constexpr std::initializer_list<int> kCredentialChangeSyscalls = {
-    SYS_setuid,    SYS_setgid,    SYS_setreuid,  SYS_setregid,
-    SYS_setresuid, SYS_setresgid, SYS_setgroups, SYS_setsid};
+    SYS_setuid,    SYS_setgid,    SYS_setreuid, SYS_setregid, SYS_setresuid,
+    SYS_setresgid, SYS_setgroups, SYS_setsid,   SYS_capset};
 constexpr std::initializer_list<int> kCredentialQuerySyscalls = {
     SYS_getuid,    SYS_geteuid,   SYS_getgid,  SYS_getegid, SYS_getresuid,
     SYS_getresgid, SYS_getgroups, SYS_getpgrp, SYS_getpgid, SYS_getsid};

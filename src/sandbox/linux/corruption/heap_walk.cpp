@@ -11,8 +11,6 @@ constexpr std::uint64_t kFlagBits = 7;
 constexpr std::uint64_t kMappedFlag = 2;
 // Two of these end a region that the allocator could not extend.
 constexpr std::uint64_t kFencepostBytes = 16;
-// Bounds the time of one walk to tens of milliseconds.
-constexpr std::size_t kMaxChunkCount = 2'000'000;
 
 // Reads words at ascending addresses with few system calls.
 class WordReader {
@@ -42,10 +40,11 @@ struct ChainPosition {
 };
 
 // Stops at the last chunk, at an invalid size field, or at the first chunk from stop_address on.
-ChainPosition follow_chunks(int task_id, const HeapRegion& region, std::uint64_t stop_address) {
+ChainPosition follow_chunks(int task_id, const HeapRegion& region, std::uint64_t stop_address,
+                            std::size_t max_chunk_count = SIZE_MAX) {
   WordReader reader(task_id);
   ChainPosition position{.chunk = region.first_chunk};
-  for (std::size_t count = 0; count < kMaxChunkCount && position.chunk < stop_address; ++count) {
+  for (std::size_t count = 0; count < max_chunk_count && position.chunk < stop_address; ++count) {
     const std::uint64_t field = reader.read_word(position.chunk + kSlotBytes);
     const std::uint64_t size = field & ~kFlagBits;
     if (size == kFencepostBytes) break;
@@ -65,9 +64,11 @@ bool can_be_size_field(std::uint64_t word) {
   return size >= kFencepostBytes && size % kChunkAlignment == 0 && size < kMappableEnd;
 }
 
-std::optional<SlotWatch> find_heap_damage(int task_id, const ModuleMap& modules) {
+std::optional<SlotWatch> find_heap_damage(int task_id, const ModuleMap& modules,
+                                          std::size_t max_chunk_count) {
   for (const HeapRegion& region : list_heap_regions(task_id, modules)) {
-    const auto [previous_chunk, chunk, is_broken] = follow_chunks(task_id, region, region.end);
+    const auto [previous_chunk, chunk, is_broken] =
+        follow_chunks(task_id, region, region.end, max_chunk_count);
     // A region whose first chunk is invalid belongs to another allocator.
     if (!is_broken || previous_chunk == 0) continue;
     // A size that is wrong but plausible breaks the chain one step later.

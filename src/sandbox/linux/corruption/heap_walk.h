@@ -14,7 +14,9 @@ namespace tocsin {
 
 // Follows the chunks of each arena of a process whose tasks are all stopped or blocked. Returns the
 // size fields around the first break in a chain.
-[[nodiscard]] std::optional<SlotWatch> find_heap_damage(int task_id, const ModuleMap& modules);
+// It examines the first max_chunk_count chunks of each region.
+[[nodiscard]] std::optional<SlotWatch> find_heap_damage(int task_id, const ModuleMap& modules,
+                                                        std::size_t max_chunk_count = SIZE_MAX);
 
 [[nodiscard]] bool can_be_size_field(std::uint64_t word);
 

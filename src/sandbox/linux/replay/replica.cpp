@@ -21,6 +21,17 @@ const ReplicaSpec& Replica::get_spec() const { return sandbox_->get_context().sp
 
 std::vector<int> Replica::get_task_ids() const { return sandbox_->get_tasks().get_task_ids(); }
 
+std::vector<int> Replica::select_task_per_process() const {
+  // The last task is preferred, because a main thread that has exited has no mappings.
+  std::map<int, int> ids_by_process;
+  for (const auto& [id, task] : sandbox_->get_tasks().get_tasks())
+    ids_by_process[task.process_id] = id;
+  std::vector<int> task_ids;
+  task_ids.reserve(ids_by_process.size());
+  for (const auto& [process_id, task_id] : ids_by_process) task_ids.push_back(task_id);
+  return task_ids;
+}
+
 void Replica::load_frame_tables() const {
   const int task_id = get_task_ids().front();
   const ModuleMap modules(task_id);

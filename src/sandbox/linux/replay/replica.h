@@ -111,6 +111,7 @@ class Replica {
 
   [[nodiscard]] const ReplicaSpec& get_spec() const;
   [[nodiscard]] std::vector<int> get_task_ids() const;
+  [[nodiscard]] std::vector<int> select_task_per_process() const;
   // Returns the thread group of a live task, or 0.
   [[nodiscard]] int get_process_id(int task_id) const;
   // Unwinds the main thread, so that the first crash finds its modules parsed.

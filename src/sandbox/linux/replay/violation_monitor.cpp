@@ -223,9 +223,11 @@ void ViolationMonitor::inspect_memory(int task_id, const Fault& fault,
 }
 
 std::vector<SlotWatch> ViolationMonitor::inspect_heaps() const {
+  // Every harmless replay pays for this walk, so it is bounded to tens of milliseconds.
+  constexpr std::size_t kMaxChunkCount = 2'000'000;
   std::vector<SlotWatch> watches;
   for (const int process_id : sandbox_.get_tasks().get_process_ids()) {
-    if (auto damage = find_heap_damage(process_id, ModuleMap(process_id)))
+    if (auto damage = find_heap_damage(process_id, ModuleMap(process_id), kMaxChunkCount))
       watches.push_back(std::move(*damage));
   }
   return watches;
