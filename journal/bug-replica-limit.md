@@ -7,6 +7,8 @@
   An inconclusive verdict in the overlay would keep a returning host closed for ever, because it awaits a verdict on its
   own build. A verdict without a penalty would let forgeries reach the limit at no cost. Neither was built.
   Charging it as a hang would change only `penalty_count`: by reading, the sender would still move to the shared budget, and
-  lose the second chance that a refutation gives. A receiver sees the same run for a true alert and for a forgery.
+  lose the second chance that a refutation gives.
+- **No fix is possible.** Up to the limit, a true alert and a forgery that differs only in what follows give the same run. So
+  the receiver can spare the honest sender only if every forger may also use a whole limit at no cost.
 - **Test.** `reports_the_replica_limit_for_input_that_hangs`. `test_replica_limit_is_not_charged_to_the_sender_of_a_true_alert`
   is expected to fail.
