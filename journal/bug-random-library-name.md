@@ -9,5 +9,7 @@
   the build's copies. No other module's name changes.
 - **Open:** The build ID still contains the name, so each start demotes the filter until its alert is proved again. The
   original script therefore passes two of its three conditions. A library that is extracted after the start gets no check.
+- **Attempt:** Omitting the name from the build ID kept the build, but the restarted service then had no working check
+  (`test_library_with_a_random_name_is_checked` failed), so it was undone. Checks must first name the module by content too.
 - **Tests:** `test_library_with_a_random_name_is_checked` in `tests/system/test_check_accuracy.py`.
   `test_library_with_a_random_name_keeps_the_build` in `tests/system/test_check_gaps.py` is an expected failure.
