@@ -398,7 +398,9 @@ def test_disablement_of_a_removed_service_disables_no_other(create_cluster, serv
     )
     sibling_config = host.config_path.read_text()
     service.start_cluster(cluster)
-    host.run("filter", "disable", service.submit_alert(host), "--service", "label")
+    filter_id = service.submit_alert(host)
+    wait_until(lambda: host.read_events("filter_saved"))  # The verdict precedes the derivation.
+    host.run("filter", "disable", filter_id, "--service", "label")
     host.config_path.write_text(sibling_config)
     restart_agent(host)
     host.wait_for_status(lambda status: status["services"][0]["demoted_filter_count"] == 0)
