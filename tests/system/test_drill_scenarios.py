@@ -1,6 +1,7 @@
 """Runs every drill scenario on dozens of real agents, without its speed targets."""
 
 import json
+import os
 
 import pytest
 
@@ -12,6 +13,8 @@ from harness.cluster import run_tocsin
 def test_promises_hold(scenario):
     options = f"--hosts 36 --sites 4 --benign-rate 30 --json {scenario.options}"
     result = run_tocsin("drill", *options.split(), check=False)
+    if os.geteuid() != 0 and "need access to /dev/net/tun" in result.stderr:
+        pytest.skip(result.stderr)
     assert result.stdout, result.stderr
     report = json.loads(result.stdout)
     assert report["failures"] + list_unmet_conditions(report, scenario.expectations) == []
