@@ -10,4 +10,5 @@
 - **Test:** `test_overflow_in_a_worker_that_polls_its_queue_is_proved`.
 - **Intermittent test:** `test_overflow_in_a_worker_that_polls_its_queue_is_proved` failed 1 of 20 overloaded runs. If the
   worker's turn happens to fall into the screening of the first variant, that is blocked. No variant has then passed, so
-  screening does not await the worker, and the second variant passes. The test wrongly requires it to be blocked.
+  screening does not await the worker, and the second variant passes. The test wrongly required it to be blocked. It now sends
+  up to eight variants until one passes, and keeps its assertions.

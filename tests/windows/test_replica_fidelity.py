@@ -82,8 +82,11 @@ def test_overflow_in_a_worker_that_polls_its_queue_is_proved(cluster, mode, wait
     assert_is_proved(host)
     wait_until(lambda: exchange(host, b"#\n"))
     # As on Linux, screening waits for work after a reply once a variant has passed it.
-    if exchange(host, make_overflow(b"R", b"h")):
-        wait_until(lambda: len(host.read_events("service_started")) == 3)
+    # Until then it blocks a variant only if the worker's turn falls into its screening.
+    for filler in b"hjklmnop":
+        if exchange(host, make_overflow(b"R", bytes([filler]))):
+            wait_until(lambda: len(host.read_events("service_started")) == 3)
+            break
     assert_is_blocked(host, make_overflow(b"R", b"i"))
     assert exchange(host, b"Rbenign\n") == b"0\n"
 
