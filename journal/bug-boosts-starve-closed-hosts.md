@@ -5,5 +5,6 @@
 - **Cause:** An open relay preferred a due boost to other hosts' demands. A substitute has one turn in 6.4 s, so a boost could be due in each.
 - **Fix:** A substitute gives half of those turns to waiting demands. The slowest of 80 seeds opens after 30 s instead of 41 s.
 - **Cost:** A hostile host's demands can halve a substitute's boost requests.
-- **Not shown:** that this was the only cause in the real runs, whose cores were saturated. They were not repeated at that load.
+- **Open:** On saturated cores the real test still failed 2 of 4 runs, with 144 agents and 3 simulations on 3 cores. It passed the 9 runs
+  that followed, 8 of them without the simulations. In the failure that was read, a host heard 63 of the 64 witnesses that the rule for large cells required.
 - **Test:** `StandbyCommittee.opens_without_any_other_host`.

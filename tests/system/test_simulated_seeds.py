@@ -1,0 +1,26 @@
+"""Seeds on which a simulator test misses its limit. See journal/bug-rare-simulator-seeds.md."""
+
+import os
+import subprocess
+
+import pytest
+
+from harness.cluster import BINARY_DIRECTORY
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="see Known issues in README.md")
+@pytest.mark.parametrize(
+    "test_name, seed",
+    [
+        ("catch_up_cost_follows_the_difference", 72010),
+        ("host_with_an_empty_disk_catches_up_among_liars", 73000),
+    ],
+)
+def test_simulation_meets_its_limit_on_a_rare_seed(test_name, seed):
+    result = subprocess.run(
+        [BINARY_DIRECTORY / "sim_tests", f"--gtest_filter=*{test_name}*"],
+        env={**os.environ, "TOCSIN_FIRST_SEED": str(seed), "TOCSIN_SEED_COUNT": "1"},
+        capture_output=True,
+        text=True,
+    )
+    assert result.returncode == 0, result.stdout
