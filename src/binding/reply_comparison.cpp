@@ -121,7 +121,8 @@ void add_differing_runs(ByteView live, ByteView replica, ByteRange segment,
   }
 }
 
-// An error message has too few unprintable bytes, and a length or a status code too many NULs.
+// An error message has too few unprintable bytes, and a length or a status code too many NULs, or
+// bytes of sign extension.
 bool resembles_random_bytes(ByteView value) {
   constexpr std::ptrdiff_t kMinRandomBytes = 4;
   const std::ptrdiff_t size = std::ssize(value);
@@ -129,7 +130,16 @@ bool resembles_random_bytes(ByteView value) {
     return byte != 0 && (byte < ' ' || byte > '~');
   };
   return size >= kMinRandomBytes && 4 * std::ranges::count(value, '\0') < size &&
+         2 * std::ranges::count(value, '\xff') < size &&
          5 * std::ranges::count_if(value, is_unprintable) > size;
+}
+
+// Whether a value is words and their padding.
+bool resembles_message(ByteView value) {
+  constexpr std::size_t kMinMessageBytes = 6;
+  const ByteView text = value.substr(0, value.find_last_not_of('\0') + 1);
+  return text.size() >= kMinMessageBytes && std::ranges::all_of(text, is_text_byte) &&
+         (text.find(' ') != ByteView::npos || !resembles_token(text));
 }
 
 // A result and an error differ from their type or status on, whereas two results agree again.
@@ -137,7 +147,58 @@ bool is_aligned_field(ByteView live, ByteView replica, const ValuePair& value) {
   constexpr std::size_t kMinEqualBytes = 4;
   const ByteView suffix = live.substr(value.live.end, kMinEqualBytes);
   return live.front() == replica.front() && suffix.size() == kMinEqualBytes &&
-         replica.substr(value.replica.end).starts_with(suffix);
+         replica.substr(value.replica.end).starts_with(suffix) &&
+         !resembles_message(value.replica.slice(replica));
+}
+
+// One reply can have a part, such as a row, that the other lacks. What follows it corresponds by
+// its distance from the end. Returns the offset of that part, or else the length of the shorter
+// reply.
+std::size_t find_insertion_offset(ByteView live, ByteView replica) {
+  constexpr int kMinGainedByteCount = 4;
+  const ByteView shorter = live.size() < replica.size() ? live : replica;
+  const ByteView longer = live.size() < replica.size() ? replica : live;
+  const ByteView suffix = longer.substr(longer.size() - shorter.size());
+  std::size_t best_offset = shorter.size();
+  int best_gain = kMinGainedByteCount - 1;
+  int gain = 0;
+  for (std::size_t offset = shorter.size(); offset-- > 0;) {
+    const char byte = shorter[offset];
+    // Padding is equal in many alignments, so it is no evidence.
+    if (byte == '\0' && suffix[offset] == '\0' && best_offset == offset + 1 &&
+        best_offset < shorter.size())
+      best_offset = offset;
+    if (byte == '\0') continue;
+    if (byte != suffix[offset]) --gain;
+    if (byte == suffix[offset] && byte != longer[offset]) ++gain;
+    if (gain <= best_gain) continue;
+    best_gain = gain;
+    best_offset = offset;
+  }
+  return best_offset;
+}
+
+// Removes the differences that an insertion after `previous` explains: the bytes that it has
+// shifted, and the length field that counts it.
+void remove_insertion_values(ByteView live, ByteView replica, const ValuePair& previous,
+                             std::vector<ValuePair>& values) {
+  const ByteView live_rest = live.substr(previous.live.end);
+  const ByteView replica_rest = replica.substr(previous.replica.end);
+  const std::size_t aligned_bytes = find_insertion_offset(live_rest, replica_rest);
+  if (aligned_bytes == std::min(live_rest.size(), replica_rest.size())) return;
+  const std::size_t end = previous.live.end + aligned_bytes;
+  std::erase_if(values, [&](const ValuePair& value) {
+    const bool is_byte = !value.is_text && value.live.size() == 1;
+    if (value.live.begin >= end) return value.is_uncertain || is_byte;
+    return is_byte &&
+           static_cast<std::uint8_t>(live[value.live.begin] - replica[value.replica.begin]) ==
+               static_cast<std::uint8_t>(live.size() - replica.size());
+  });
+  for (ValuePair& value : values) {
+    if (value.is_text || value.live.begin >= end || value.live.end <= end) continue;
+    value.replica.end -= value.live.end - end;
+    value.live.end = end;
+  }
 }
 
 std::vector<ValuePair> find_binary_values(ByteView live, ByteView replica) {
@@ -165,6 +226,7 @@ std::vector<ValuePair> find_binary_values(ByteView live, ByteView replica) {
                          !(resembles_random_bytes(value.live.slice(live)) &&
                            resembles_random_bytes(value.replica.slice(replica)));
   }
+  if (live_size != replica_size) remove_insertion_values(live, replica, previous, values);
   return values;
 }
 

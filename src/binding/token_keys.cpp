@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "binding/escaped_text.h"
+#include "binding/login_requests.h"
 #include "binding/value_transform.h"
 
 namespace tocsin::binding {
@@ -24,11 +25,18 @@ Bytes decode_text(ByteView text) {
   return decoded;
 }
 
+// A service may repeat a command in upper case.
+bool is_echo(ByteView bytes, ByteView input) {
+  return input.find(bytes) != ByteView::npos ||
+         (!input.empty() && std::ranges::any_of(bytes, is_upper_case) &&
+          input.find(to_lower_case(bytes)) != ByteView::npos);
+}
+
 std::vector<std::uint64_t> list_keys(ByteView message, std::size_t max_binary_bytes,
                                      ByteView excluded_text) {
   std::vector<std::uint64_t> keys;
   const auto add_key = [&](ByteView bytes) {
-    if (keys.size() < kMaxKeyCount && excluded_text.find(bytes) == ByteView::npos) {
+    if (keys.size() < kMaxKeyCount && !is_echo(bytes, excluded_text)) {
       keys.push_back(std::hash<ByteView>()(bytes));
     }
   };

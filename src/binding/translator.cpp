@@ -43,6 +43,19 @@ bool is_misaligned_word(ByteView request, const ValueMatch& match) {
          match.replica_value.find('\0') != Bytes::npos;
 }
 
+// A digit in a binary reply is also indexed as a byte, with its neighbour: " 1" is not in " 130".
+bool is_part_of_number(ByteView request, const ValueMatch& match) {
+  const ByteView value = match.range.slice(request);
+  if (!match.is_ambiguous) return false;
+  const auto [byte, replica_byte] = std::ranges::mismatch(value, match.replica_value);
+  if (byte == value.end() || replica_byte == match.replica_value.end() || !is_digit(*byte) ||
+      !is_digit(*replica_byte))
+    return false;
+  const std::size_t offset = match.range.begin + (byte - value.begin());
+  const ByteRange number = widen_range(request, {offset, offset}, is_digit);
+  return number.begin < match.range.begin || match.range.end < number.end;
+}
+
 // Returns 0 for a value that is certainly a token.
 GuessSet get_guess(ByteView request, const ValueMatch& match) {
   const ByteView value = match.range.slice(request);
@@ -136,8 +149,9 @@ std::optional<Bytes> Translator::translate_request(const Scope& scope, ByteView 
   std::vector<Substitution> substitutions;
   std::vector<Trial> trials;
   std::vector<ValueMatch> matches = index_.find_matches(scope, request);
-  std::erase_if(matches,
-                [&](const ValueMatch& match) { return is_misaligned_word(request, match); });
+  std::erase_if(matches, [&](const ValueMatch& match) {
+    return is_misaligned_word(request, match) || is_part_of_number(request, match);
+  });
   for (ValueMatch& match : matches) {
     const GuessSet guess = get_guess(request, match);
     if ((guess & guesses->literal) != 0) continue;

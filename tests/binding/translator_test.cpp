@@ -40,6 +40,63 @@ TEST(Translator, keeps_a_decimal_number_of_a_row_that_the_replica_lacks) {
   }
 }
 
+TEST(Translator, keeps_a_number_that_starts_with_the_digit_of_a_binary_reply) {
+  Translator translator;
+  translator.add_replies({1, 1}, "C\0\0\0\15UPDATE 1\0"s, "C\0\0\0\15UPDATE 0\0"s);
+  EXPECT_EQ(translator.translate_request({1, 1}, "Q\0\0\0\17GET 130886;"s), std::nullopt);
+}
+
+TEST(Translator, learns_nothing_from_a_row_that_one_reply_lacks) {
+  const Bytes header = "T\0\0\0\6\0\0"s;
+  const Bytes trailer = "C\0\0\0\13SELECT\0Z\0\0\0\5T"s;
+  // The second row has the length field of the trailer.
+  for (const Bytes& row : {"D\0\0\0\16\0\1\0\0\0\4"s + "4383", "D\0\0\0\13\0\1\0\0\0\1"s + "4"}) {
+    const Bytes reply = Bytes(header).append(row).append(trailer);
+    EXPECT_TRUE(find_chosen_values(reply, header + trailer).empty());
+    EXPECT_TRUE(find_chosen_values(header + trailer, reply).empty());
+  }
+}
+
+TEST(Translator, translates_a_ticket_before_a_part_that_one_reply_lacks) {
+  const Bytes header = "\x81\0\0\0"s;
+  Translator translator;
+  // The replica's "t" is as far from the end as that of the notice.
+  translator.add_replies({1, 1}, header + "k#Q!notice;READY", header + "t$xw;READY");
+  EXPECT_EQ(translator.translate_request({1, 1}, header + "k#Q!"), header + "t$xw");
+}
+
+TEST(Translator, keeps_the_frame_headers_of_http2_if_only_one_reply_has_a_new_date) {
+  const Bytes body = "\0\0\2\0\0\0\0\0\5OK\0\0\0\0\1\0\0\0\5"s;
+  const Bytes indexed = "\0\0\2\1\4\0\0\0\5\x88\xbe"s + body;
+  const Bytes literal = "\0\0\x19\1\4\0\0\0\5\x88\x61\x96"s + Bytes(22, '\xdc') + body;
+  const Bytes request = "\0\0\2\1\4\0\0\0\x19\x83\x86\0\0\2\0\1\0\0\0\x19xy"s;
+  Translator translator;
+  for (int count = 0; count < 32; ++count) {
+    translator.add_replies({1, 1}, count % 2 == 0 ? literal : indexed,
+                           count % 2 == 0 ? indexed : literal);
+    ASSERT_EQ(translator.translate_request({1, 1}, request), std::nullopt);
+  }
+}
+
+TEST(Translator, a_negative_status_code_in_place_of_a_record_is_a_guess) {
+  const Bytes header = "\x81\0\0\0"s;
+  Translator translator;
+  translator.add_replies({1, 1}, header + "\15Hamburg depot", header + "\x91\xff\xff\xff");
+  Guesses guesses{.literal = kNumberGuesses};
+  EXPECT_EQ(translator.translate_request({1, 1}, "\2\0\0\0\15Hamburg depot"s, &guesses),
+            std::nullopt);
+}
+
+TEST(Translator, a_padded_error_message_in_place_of_a_record_is_a_guess) {
+  const Bytes header = "\x81\0\0\0"s;
+  Translator translator;
+  translator.add_replies({1, 1}, header + "\15Hamburg depot" + Bytes(26, '\0') + "open",
+                         header + "not found" + Bytes(31, '\0'));
+  Guesses guesses{.literal = kNumberGuesses};
+  EXPECT_EQ(translator.translate_request({1, 1}, "\2\0\0\0\15Hamburg depot"s, &guesses),
+            std::nullopt);
+}
+
 TEST(Translator, an_aligned_field_in_replies_of_different_lengths_is_no_guess) {
   const Bytes header = "\x81\0\0\0"s;
   for (const Bytes& ticket : {"k#Q!"s, "\x91\0\xc3\x17"s}) {

@@ -74,6 +74,12 @@ TEST_F(SessionSources, chance_matches_of_binary_keys_do_not_displace_the_login) 
   EXPECT_THAT(make_script(session).messages, testing::Contains("LOGIN"));
 }
 
+TEST_F(SessionSources, command_that_a_reply_repeats_in_upper_case_is_no_token) {
+  const Bytes terminator(1, '\0');
+  run_session("begin" + terminator, "BEGIN" + terminator);
+  EXPECT_THAT(run_session("BEGIN" + terminator, "").messages, testing::SizeIs(1));
+}
+
 TEST_F(SessionSources, stolen_token_does_not_bring_in_another_clients_login) {
   run_session("LOGIN alice hunter22", "sid=4f1c9a77e2");
   EXPECT_THAT(run_session("USE 4f1c9a77e2", "", "192.0.2.2").messages,
