@@ -325,6 +325,14 @@ void ScreenedSession::finish_request() {
   request_step_count_ = 0;
 }
 
+void ScreenedSession::append_idle_connections(std::vector<ReplicaConnection*>& connections) {
+  for (auto& [index, connection] : connections_) {
+    ReplicaConnection& socket = connection.socket;
+    if (&socket != get_step_connection() && !socket.is_closed() && !socket.is_datagram())
+      connections.push_back(&socket);
+  }
+}
+
 bool ScreenedSession::close_idle_connection() {
   // The session's own connection goes last.
   for (auto& [index, connection] : connections_) {

@@ -53,6 +53,8 @@ class ScreenedSession {
   // Call it after each round of a step. A failure ends the step and usually its request.
   void record_round(const screening_wire::Result& round);
 
+  // Appends the open TCP connections that no step is using.
+  void append_idle_connections(std::vector<ReplicaConnection*>& connections);
   // Closes one connection that no step is using, or returns false.
   bool close_idle_connection();
   // Call it before the replica is destroyed.

@@ -32,6 +32,8 @@ constexpr Duration kUnreadTimeout = std::chrono::milliseconds(250);
 // While steps await a sleep, an empty batch shows the guard that the replica has not stalled. Here
 // they all wait at once, whereas isolated replicas would await each in turn.
 constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(250);
+// While the replica answers all input, it is polled this often for output on idle connections.
+constexpr Duration kDrainInterval = std::chrono::milliseconds(10);
 constexpr double kMaxFailedRoundShare = 0.1;
 constexpr Duration kSlowStepDuration = std::chrono::microseconds(500);
 constexpr double kSampleWeight = 1.0 / 128;
@@ -204,6 +206,16 @@ bool Screener::transfer_data(bool includes_settled) {
   return has_woken_task;
 }
 
+// Input can cause output on any connection, and a task that is blocked in writing it looks idle.
+bool Screener::drain_idle_connections(bool has_unanswered_input) {
+  if (!has_unanswered_input && get_current_time() < next_drain_time_) return false;
+  std::vector<ReplicaConnection*> connections;
+  for (auto& [session_id, session] : sessions_) session.append_idle_connections(connections);
+  if (drain_connections(connections)) return true;
+  next_drain_time_ = get_current_time() + kDrainInterval;
+  return false;
+}
+
 bool Screener::advance_histories() {
   if (context_.replica->get_round().outcome() != screening_wire::CLEAN ||
       (get_current_time() - last_progress_time_ > kMaxRoundHistoryDuration &&
@@ -248,7 +260,7 @@ void Screener::wait_until_idle() {
     }
     const int hop_count = awaited != nullptr ? kUnansweredHopCount : kAnsweredHopCount;
     if (!check_idle(hop_count)) continue;
-    if (!transfer_data(true)) return;
+    if (!transfer_data(true) && !drain_idle_connections(awaited != nullptr)) return;
     activity_time = get_current_time();
     yield_count = 0;
   }

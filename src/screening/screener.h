@@ -33,8 +33,9 @@ class Screener {
   [[nodiscard]] Duration get_receive_timeout() const;
   [[nodiscard]] std::size_t get_max_step_count() const;
   void start_steps();
-  // Returns true if that may have woken a task.
+  // These two return true if that may have woken a task.
   bool transfer_data(bool includes_settled);
+  bool drain_idle_connections(bool has_unanswered_input);
   // Returns true if a session has sent more of its history.
   bool advance_histories();
   void wait_until_idle();
@@ -56,6 +57,7 @@ class Screener {
   std::vector<ScreenedSession*> round_sessions_;  // Those with a step.
   TimePoint last_progress_time_;
   TimePoint last_batch_time_;
+  TimePoint next_drain_time_;
   Duration scan_duration_{};           // Of the last scan that found the replica idle.
   std::size_t unread_step_count_ = 0;  // After the last round.
   double hit_share_ = 0;               // Of recent steps.

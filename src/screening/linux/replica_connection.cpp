@@ -1,5 +1,6 @@
 #include "screening/linux/replica_connection.h"
 
+#include <algorithm>
 #include <array>
 
 #include "platform/inet_socket.h"
@@ -201,6 +202,18 @@ bool ReplicaConnection::is_reset() const {
 
 pollfd ReplicaConnection::get_poll_entry() const {
   return {socket_.get(), static_cast<short>(POLLIN | (has_unsent() ? POLLOUT : 0)), 0};
+}
+
+bool drain_connections(const std::vector<ReplicaConnection*>& connections) {
+  std::vector<pollfd> entries(connections.size());
+  std::ranges::transform(connections, entries.begin(), &ReplicaConnection::get_poll_entry);
+  if (entries.empty() || poll(entries.data(), entries.size(), 0) <= 0) return false;
+  bool has_unblocked_writer = false;
+  for (std::size_t index = 0; index < entries.size(); ++index) {
+    if ((entries[index].revents & POLLIN) != 0)
+      has_unblocked_writer |= connections[index]->complete_reply() >= kMinBlockingReplyBytes;
+  }
+  return has_unblocked_writer;
 }
 
 }  // namespace tocsin

@@ -87,6 +87,9 @@ class ReplicaConnection {
   bool is_closed_ = false;
 };
 
+// Receives what the replica has sent. Returns true if that may have woken one of its tasks.
+bool drain_connections(const std::vector<ReplicaConnection*>& connections);
+
 // The timeouts for which a step waits.
 struct StepWaits {
   // Both are absent until the first idle replica. A later wait belongs to other input.

@@ -67,6 +67,13 @@ class ReplicaConnection : public ClientConnection {
   std::shared_ptr<bool> token_;
 };
 
+// Receives what the replica has sent. Returns true if that may have woken one of its tasks.
+inline bool drain_connections(const std::vector<ReplicaConnection*>& connections) {
+  bool has_transferred = false;
+  for (ReplicaConnection* connection : connections) has_transferred |= connection->transfer_data();
+  return has_transferred;
+}
+
 struct StepWaits {
   bool has_polling_delay_elapsed = false;  // At the previous check.
 };
