@@ -12,6 +12,20 @@ Found by a model tester at b78bf57a: `pgbench_stalls_after_alert`. Version 0.4.0
 
 **Second fix.** Most runs still completed at most 1 transaction/s. A balance in a row that the replica lacked was replaced in later queries by bytes with a NUL, so the replica closed the connection and each request replayed its history. A decimal number is no longer replaced so. Test: `Translator.keeps_a_decimal_number_of_a_row_that_the_replica_lacks`.
 
-**Open.** The scenario now completes 6 to 160 transactions/s. In a trace the replica keeps up, with 4,000 requests/s, once the sessions count as long. That takes 6 s, because each earlier literal run also replays a session that matches by chance, in about 30 ms. The stall returned when the shared replica lost its sessions. Version 0.4.0 keeps up by skipping screening. Expected failure: `pgbench_stalls_after_alert`.
+**Third fix.** That left 6 to 160 transactions/s. A trace of every run showed five more causes:
 
-**Test.** `ScreeningProofTest.limits_the_literal_runs_of_a_clean_long_session`.
+| Cause | Fix |
+|---|---|
+| The `1` of `UPDATE 1`, with the space before it, matched the start of `130886`, so each session had guesses | A digit does not match a part of a number |
+| The reply `BEGIN` to `begin` made the session that had loaded the tables a source of all others, and each replay repeated it | An echo in upper case is no token |
+| A row that the replica lacks shifted the rest of the reply, which was learned as tokens. Their eviction made sessions replay their history | Bytes that an insertion has shifted are no values |
+| Eight clients that await each reply never form a backlog that counts as an overload | The wait of long sessions accumulates. Beyond a limit, only those sessions skip |
+| A stall ended an overload as if the load had fallen, and the old peak rate then ended each later one | That rate is forgotten with its overload |
+
+With the first three alone, 401 of 438 transactions/s completed, none late and all screened. Prepared statements and a seed with rows still stalled. With all five, those two, 32 clients and an alert in mid-run have no transaction later than 2 s.
+
+**Cost.** While long sessions overload screening, a usual-looking variant in one of them, from a clean address, passes and costs a restart. That works once.
+
+**Open.** With `skip_screening = "never"`, prepared statements complete 44 of 132 transactions/s, and a seed with rows 7 of 244. Ten parallel runs of plain statements on eight cores fell to as few as 13. In the traces the shared replica keeps losing sessions, probably because it evicts those that wait for each other's locks. Expected failure: `pgbench_stalls_without_skipping`.
+
+**Tests.** `ScreeningProofTest.limits_the_literal_runs_of_a_clean_long_session`, `test_pgbench_completes_its_transactions_after_an_alert`, `Translator.keeps_a_number_that_starts_with_the_digit_of_a_binary_reply`, `Translator.learns_nothing_from_a_row_that_one_reply_lacks`, `SessionSources.command_that_a_reply_repeats_in_upper_case_is_no_token`, `SkipPolicyTest.skips_only_the_long_sessions_of_a_pool_that_keeps_waiting`, `SkipPolicyTest.keeps_an_overload_that_follows_a_stall_of_its_clients`.

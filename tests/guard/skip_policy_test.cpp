@@ -60,6 +60,33 @@ TEST_F(SkipPolicyTest, does_not_count_the_first_screener_startup_as_an_overload)
   EXPECT_TRUE(review_input(ClientClass::Unknown, 2s, 64, /*is_unusual=*/true));
 }
 
+TEST_F(SkipPolicyTest, keeps_an_overload_that_follows_a_stall_of_its_clients) {
+  EXPECT_TRUE(review_input(ClientClass::Clean, 50ms, 1000));
+  for (int index = 0; index < 300; ++index) policy_.record_input(current_time_ += 1ms);
+  policy_.record_input(current_time_ += 500ms);
+  EXPECT_TRUE(review_input(ClientClass::Clean, 1s, 8));
+  policy_.record_input(current_time_ += 500ms);
+  EXPECT_TRUE(should_skip(ClientClass::Clean));
+}
+
+TEST_F(SkipPolicyTest, skips_only_the_long_sessions_of_a_pool_that_keeps_waiting) {
+  const auto has_overload_after = [this](std::int64_t backlog_count, Duration duration) {
+    for (const TimePoint end_time = current_time_ + duration; current_time_ < end_time;)
+      policy_.review_pool_backlog(backlog_count, 10ms, current_time_ += 10ms);
+    return policy_.should_skip_pool_input(ClientClass::Clean, false, current_time_);
+  };
+  EXPECT_FALSE(has_overload_after(2, 60s));
+  EXPECT_FALSE(has_overload_after(8, 100ms));
+  current_time_ += 1s;
+  EXPECT_FALSE(has_overload_after(8, 100ms));
+  EXPECT_TRUE(has_overload_after(8, 100ms));
+  EXPECT_FALSE(should_skip(ClientClass::Clean));
+  EXPECT_FALSE(policy_.should_skip_pool_input(ClientClass::Unknown, false, current_time_));
+  EXPECT_FALSE(policy_.should_skip_pool_input(ClientClass::Clean, true, current_time_));
+  settings_.skip_screening = ScreeningSkip::Never;
+  EXPECT_FALSE(has_overload_after(8, 1s));
+}
+
 TEST_F(SkipPolicyTest, ends_an_overload_when_the_load_falls) {
   EXPECT_TRUE(review_input(ClientClass::Clean, 50ms, 1000));
   for (int index = 0; index < 300; ++index) policy_.record_input(current_time_ += 1ms);

@@ -33,6 +33,11 @@ bool is_untried(const ScreeningJob& job) {
   return job.stage == ScreeningStage::Shared && !job.is_probable_exploit();
 }
 
+// Whether the session is longer than a worm's, as those of a connection pool are.
+bool is_pool_session(const LoggedSession& session) {
+  return session.record.get_view().total_frame_count >= ClientHistory::kMinCleanPassCount;
+}
+
 }  // namespace
 
 ClientClass ScreeningPipeline::classify_client(const ScreeningJob& job) const {
@@ -119,11 +124,20 @@ bool ScreeningPipeline::should_skip_waiting_job(const ScreeningJob& job, std::si
          (!is_released(*job.session, current_time) && !job.input.follows_wait &&
           skip_policy_.review_input({.client_class = get_skip_class(job.entry.client, current_time),
                                      .wait_duration = current_time - job.start_time,
-                                     .backlog_count = backlog_count,
+                                     .backlog_count = backlog_count + job.input.backlog_count,
                                      .is_cut_off = job.input.is_cut_off,
                                      .is_unusual = job.is_unusual,
-                                     .resembles_exploit = job.content_risk > kMaxBenignRisk},
+                                     .resembles_exploit = job.content_risk > kMaxBenignRisk,
+                                     .is_in_pool = is_pool_session(*job.session)},
                                     current_time));
+}
+
+bool ScreeningPipeline::should_skip_usual_input(const LoggedSession& session, bool is_cut_off,
+                                                TimePoint current_time) const {
+  const ClientClass skip_class = get_skip_class(session.client.address(), current_time);
+  return skip_policy_.should_skip_usual_input(skip_class, is_cut_off, current_time) ||
+         (is_pool_session(session) &&
+          skip_policy_.should_skip_pool_input(skip_class, is_cut_off, current_time));
 }
 
 bool ScreeningPipeline::may_skip(const LoggedSession& session, TimePoint current_time) const {
@@ -131,8 +145,8 @@ bool ScreeningPipeline::may_skip(const LoggedSession& session, TimePoint current
   const asio::ip::address client = session.client.address();
   return skip_policy_.should_skip_all_input(clients_.classify_client(client, current_time),
                                             /*is_cut_off=*/false, current_time) ||
-         skip_policy_.should_skip_usual_input(get_skip_class(client, current_time),
-                                              /*is_cut_off=*/false, current_time);
+         should_skip_usual_input(session,
+                                 /*is_cut_off=*/false, current_time);
 }
 
 bool ScreeningPipeline::should_skip(const LoggedSession& session, bool is_cut_off,
@@ -141,9 +155,7 @@ bool ScreeningPipeline::should_skip(const LoggedSession& session, bool is_cut_of
   const ClientClass client_class = clients_.classify_client(session.client.address(), current_time);
   if (skip_policy_.should_skip_all_input(client_class, is_cut_off, current_time)) return true;
   skip_policy_.record_input(current_time);
-  if (!skip_policy_.should_skip_usual_input(get_skip_class(session.client.address(), current_time),
-                                            is_cut_off, current_time))
-    return false;
+  if (!should_skip_usual_input(session, is_cut_off, current_time)) return false;
   SessionView history = session.record.get_view();
   history.frames = history.frames.first(history.frames.size() - 1);
   --history.total_frame_count;
@@ -172,6 +184,7 @@ void ScreeningPipeline::review_backlog() {
   if (shared_pool_.is_starting() || isolation_pool_.is_starting())
     skip_policy_.record_screener_startup(current_time);
   review_waiting_jobs(current_time);
+  review_pool_backlog(current_time);
   const auto untried_count = static_cast<std::size_t>(
       std::ranges::count_if(jobs_, [&](const auto& entry) { return is_untried(entry.second); }));
   round_size_ = std::lerp(round_size_, static_cast<float>(std::min(untried_count, kMaxRoundSize)),
@@ -184,6 +197,18 @@ void ScreeningPipeline::review_backlog() {
   }
   shed_probable_exploits(std::move(probable_exploits), current_time);
   if (!jobs_.empty() || flood_control_.is_under_attack(current_time)) schedule_review();
+}
+
+void ScreeningPipeline::review_pool_backlog(TimePoint current_time) {
+  if (!shared_pool_.is_ready()) return;
+  const auto is_pool_input = [this](const auto& entry) {
+    const ScreeningJob& job = entry.second;
+    return job.on_decision && is_pool_session(*job.session) && !job.is_probable_exploit() &&
+           job.round_id == 0 && job.stage < ScreeningStage::Confirmation &&
+           classify_client(job) == ClientClass::Clean;
+  };
+  skip_policy_.review_pool_backlog(std::ranges::count_if(jobs_, is_pool_input), kReviewInterval,
+                                   current_time);
 }
 
 // New input that queues behind a released backlog does not show an overload either.

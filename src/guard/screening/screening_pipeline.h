@@ -140,6 +140,9 @@ class ScreeningPipeline {
   [[nodiscard]] ClientClass classify_client(const ScreeningJob& job) const;
   [[nodiscard]] bool is_hostile(const ScreeningJob& job) const;
   [[nodiscard]] bool is_released(const LoggedSession& session, TimePoint current_time) const;
+  [[nodiscard]] bool should_skip_usual_input(const LoggedSession& session, bool is_cut_off,
+                                             TimePoint current_time) const;
+  void review_pool_backlog(TimePoint current_time);
   void review_waiting_jobs(TimePoint current_time);
   void review_job(ScreeningJob& job, std::size_t untried_count,
                   std::vector<ScreeningJob*>& probable_exploits, TimePoint current_time);

@@ -25,10 +25,14 @@ void SkipPolicy::record_input(TimePoint current_time) {
   const double rate =
       static_cast<double>(std::exchange(interval_input_count_, 0)) / interval.count();
   const bool is_overloaded =
-      current_time < std::max(clean_clients_.overload_end_time, unknown_clients_.overload_end_time);
+      current_time < std::max({clean_clients_.overload_end_time, unknown_clients_.overload_end_time,
+                               pool_sessions_.overload_end_time});
   overload_rate_ = is_overloaded ? std::max(overload_rate_, rate) : 0;
-  if (4 * rate < overload_rate_)
-    clean_clients_.overload_end_time = unknown_clients_.overload_end_time = {};
+  if (4 * rate >= overload_rate_) return;
+  // Stalled clients send little too, and this rate must not end the overload that they cause next.
+  overload_rate_ = 0;
+  clean_clients_.overload_end_time = unknown_clients_.overload_end_time =
+      pool_sessions_.overload_end_time = {};
 }
 
 void SkipPolicy::record_screener_startup(TimePoint current_time) {
@@ -57,6 +61,23 @@ bool SkipPolicy::should_skip_usual_input(ClientClass client_class, bool is_cut_o
   return is_overloaded && allows_optional_skipping(client_class, is_cut_off, current_time);
 }
 
+bool SkipPolicy::should_skip_pool_input(ClientClass client_class, bool is_cut_off,
+                                        TimePoint current_time) const {
+  return current_time < pool_sessions_.overload_end_time && client_class == ClientClass::Clean &&
+         !protection.has_live_hit && allows_skipping(is_cut_off, current_time);
+}
+
+void SkipPolicy::review_pool_backlog(std::int64_t backlog_count, Duration sample_duration,
+                                     TimePoint current_time) {
+  const Duration interval =
+      std::min(current_time - std::exchange(pool_review_time_, current_time), kMaxPoolWait);
+  pool_wait_ = std::max(
+      pool_wait_ + backlog_count * sample_duration - kMaxPoolBacklogCount * interval, Duration());
+  if (pool_wait_ < kMaxPoolWait) return;
+  pool_wait_ = {};
+  pool_sessions_.start_overload(/*may_extend_period=*/true, current_time);
+}
+
 bool SkipPolicy::review_input(const WaitingInput& input, TimePoint current_time) {
   const bool is_long_wait = input.wait_duration >= kMinUnknownInputWait;
   const bool is_untested_wait_over =
@@ -72,7 +93,9 @@ bool SkipPolicy::review_input(const WaitingInput& input, TimePoint current_time)
   const bool may_be_unusual =
       input.client_class == ClientClass::Clean ? is_long_wait : is_untested_wait_over;
   return !input.resembles_exploit && (may_be_unusual || !input.is_unusual) &&
-         should_skip_usual_input(input.client_class, input.is_cut_off, current_time);
+         (should_skip_usual_input(input.client_class, input.is_cut_off, current_time) ||
+          (input.is_in_pool && !input.is_unusual &&
+           should_skip_pool_input(input.client_class, input.is_cut_off, current_time)));
 }
 
 void SkipPolicy::review_service_delay(Duration delay, TimePoint current_time) {
@@ -98,13 +121,17 @@ void SkipPolicy::suspend_skipping(TimePoint end_time) {
 void SkipPolicy::record_overload(ClientClass client_class, TimePoint current_time) {
   if (client_class != ClientClass::Clean) record_overload(ClientClass::Clean, current_time);
   ClassState& state = client_class == ClientClass::Clean ? clean_clients_ : unknown_clients_;
-  if (current_time < state.overload_end_time) return;
-  const bool has_recurred = (client_class == ClientClass::Clean || protection.has_live_hit) &&
-                            current_time - state.overload_end_time < kMinOverloadPeriod;
-  state.overload_period =
-      has_recurred ? std::clamp(2 * state.overload_period, kMinOverloadPeriod, kMaxOverloadPeriod)
-                   : kMinOverloadPeriod;
-  state.overload_end_time = current_time + state.overload_period;
+  state.start_overload(client_class == ClientClass::Clean || protection.has_live_hit, current_time);
+}
+
+void SkipPolicy::ClassState::start_overload(bool may_extend_period, TimePoint current_time) {
+  if (current_time < overload_end_time) return;
+  const bool has_recurred =
+      may_extend_period && current_time - overload_end_time < kMinOverloadPeriod;
+  overload_period = has_recurred
+                        ? std::clamp(2 * overload_period, kMinOverloadPeriod, kMaxOverloadPeriod)
+                        : kMinOverloadPeriod;
+  overload_end_time = current_time + overload_period;
 }
 
 }  // namespace tocsin

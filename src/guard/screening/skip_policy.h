@@ -16,6 +16,7 @@ struct WaitingInput {
   bool is_cut_off = false;         // As in ScreeningInput.
   bool is_unusual = false;         // It is an outlier, or somewhat resembles the exploits.
   bool resembles_exploit = false;  // By its content alone.
+  bool is_in_pool = false;         // Its session is long.
 };
 
 // Decides which input passes unscreened. No I/O. Invariants:
@@ -44,6 +45,10 @@ class SkipPolicy {
   static constexpr Duration kMinOverloadPeriod = std::chrono::seconds(1);
   static constexpr Duration kMaxOverloadPeriod = std::chrono::seconds(16);
   static constexpr Duration kLoadInterval = std::chrono::milliseconds(250);
+  // A client awaits each reply, so a pool of connections never forms a large backlog. It overloads
+  // screening once the inputs beyond this many have waited for kMaxPoolWait in total.
+  static constexpr std::int64_t kMaxPoolBacklogCount = 2;
+  static constexpr Duration kMaxPoolWait = std::chrono::seconds(1);
   // Each exploit extends a suspension of skipping: for all clients if it came from a clean one, and
   // otherwise for unknown ones.
   static constexpr Duration kMaxSuspension = std::chrono::seconds(10);
@@ -64,16 +69,22 @@ class SkipPolicy {
   // For new input that is neither a probable exploit nor an outlier.
   [[nodiscard]] bool should_skip_usual_input(ClientClass client_class, bool is_cut_off,
                                              TimePoint current_time) const;
+  // The same, for a long session, if such sessions overload screening.
+  [[nodiscard]] bool should_skip_pool_input(ClientClass client_class, bool is_cut_off,
+                                            TimePoint current_time) const;
   void record_input(TimePoint current_time);
   // backlog_count inputs are still waiting.
-  void record_pass(std::size_t backlog_count) {
-    ++pass_count_;
+  void record_pass(std::size_t backlog_count, std::size_t input_count = 1) {
+    pass_count_ += input_count;
     if (backlog_count == 0) idle_pass_count_ = pass_count_;
   }
   // Returns whether the input passes unscreened.
   [[nodiscard]] bool review_input(const WaitingInput& input, TimePoint current_time);
   // The backlog of a service with few workers is in its listen queue, where it shows as `delay`.
   void review_service_delay(Duration delay, TimePoint current_time);
+  // backlog_count inputs of clean clients' long sessions have been waiting for sample_duration.
+  void review_pool_backlog(std::int64_t backlog_count, Duration sample_duration,
+                           TimePoint current_time);
   // The clients of that class, and those of lower risk, then skip.
   void record_overload(ClientClass client_class, TimePoint current_time);
   void record_exploit(ClientClass client_class, TimePoint current_time);
@@ -93,6 +104,8 @@ class SkipPolicy {
     TimePoint suspension_end_time;
     TimePoint overload_end_time;
     Duration overload_period{};
+
+    void start_overload(bool may_extend_period, TimePoint current_time);
   };
 
   [[nodiscard]] bool allows_skipping(bool is_cut_off, TimePoint current_time) const;
@@ -100,6 +113,9 @@ class SkipPolicy {
   const GuardServiceSettings& settings_;
   ClassState clean_clients_;
   ClassState unknown_clients_;
+  ClassState pool_sessions_;
+  Duration pool_wait_{};
+  TimePoint pool_review_time_;
   std::size_t pass_count_ = 0;
   std::size_t idle_pass_count_ = 0;       // pass_count_ when there last was no backlog.
   std::size_t undelayed_pass_count_ = 0;  // pass_count_ when the service last had no delay.

@@ -9,7 +9,7 @@ from toys.postgresql_module import daemon
 
 
 @contextlib.contextmanager
-def start_hosts(schema=""):
+def start_hosts(schema="", **settings):
     """`schema` has one statement in each line, and is applied to the live data and to the seed."""
     statements = f"GRANT ALL ON SCHEMA public TO clerk\nSET ROLE clerk\n{schema}\n"
     with create_cluster(2) as cluster:
@@ -17,7 +17,8 @@ def start_hosts(schema=""):
             directory = cluster.directory.parent / host.directory.name
             directory.mkdir()
             directory.chmod(0o777)
-            host.add_service(listen=host.listen, **daemon.create_instance(directory, TOY_DIRECTORY))
+            instance = daemon.create_instance(directory, TOY_DIRECTORY)
+            host.add_service(listen=host.listen, **instance, **settings)
             command = [*daemon.USER_PREFIX, f"{daemon.PROGRAM_DIRECTORY}/postgres", "--single"]
             for name in ("seed", "data"):
                 arguments = [*command, "-F", "-D", name, "postgres"]

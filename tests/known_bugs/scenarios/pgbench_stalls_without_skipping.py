@@ -1,4 +1,4 @@
-"""After an alert, PostgreSQL transactions at a fifth of the earlier peak take over 2 s (G1, F10).
+"""With skip_screening = "never", prepared PostgreSQL statements take over 2 s after an alert (F10).
 
 The seed has pgbench's schema and no rows, and no variant is sent. --control sends no trigger.
 """
@@ -21,12 +21,13 @@ def run_pgbench(host, options):
 
 
 def check_promise():
-    with common.start_hosts(SCHEMA) as (origin, peer):
+    with common.start_hosts(SCHEMA, skip_screening="never") as (origin, peer):
         run_pgbench(peer, "-i -q -I g -s 4")
-        peak_rate = float(re.search(r"tps = (\S+)", run_pgbench(peer, "-n -c 8 -T 3"))[1])
+        report = run_pgbench(peer, "-n -M prepared -c 8 -T 3")
+        peak_rate = float(re.search(r"tps = (\S+)", report)[1])
         if not IS_CONTROL:
             common.raise_alert(origin, peer)
-        report = run_pgbench(peer, f"-n -c 8 -T 15 -R {peak_rate / 5} -L 2000")
+        report = run_pgbench(peer, f"-n -M prepared -c 8 -T 15 -R {peak_rate / 10} -L 2000")
         late_count = sum(map(int, re.findall(r"(?:skipped|latency limit): (\d+)", report)))
         rate = re.search(r"tps = (\d+)", report)[1]
         print(peer.get_status()["warnings"])

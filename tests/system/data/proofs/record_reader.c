@@ -1,0 +1,20 @@
+// Returns a binary record: a length byte and a name. A replica, which lacks DATA_PATH, returns a
+// negative status code instead.
+#include "../checks/serial_main.h"
+
+NOINLINE static void copy_name(const char* name, size_t length) {
+  char entry[64];
+  memcpy(entry, name, length); /* Planted bug: no length check. */
+  __asm__ volatile("" ::"r"(entry) : "memory");
+}
+
+NOINLINE static void handle_request(int connection, const char* line, int length) {
+  if (line[0] == 2 && length > 4) {
+    copy_name(line + 5, (unsigned char)line[4]);
+    dprintf(connection, "OK\n");
+  } else if (access(DATA_PATH, F_OK) == 0) {
+    write(connection, "\x81\0\0\0\16Hamburg depots", 19);
+  } else {
+    write(connection, "\x81\0\0\0\x91\xff\xff\xff", 8);
+  }
+}
