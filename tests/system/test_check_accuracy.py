@@ -174,6 +174,20 @@ def test_coroutines_may_share_a_stack(start_toy):
         assert_hits_live_check(host, b"B" * 130)
 
 
+@pytest.mark.parametrize("flags", ["-O0", "-O2"])
+def test_checked_function_may_recurse_deeply(start_toy, flags):
+    host = start_toy("deep_recursion.c", f"{flags} -fno-builtin")
+    send_trigger(host, b"A" * 120)
+    wait_for_service(host, lambda status: status["serving"] and status["covered_filter_count"])
+    start_count, _, end_count = run_session(get_backend_port(host), b"?", b"55000", b"?")
+    assert int(end_count) - int(start_count) < 100
+    for port in (get_backend_port(host), host.port):
+        replies = run_session(port, b"55000", b"55000!", b"55000")
+        assert replies == [b"55000", b"CANCELLED", b"55000"]
+    assert host.get_service_status()["execution_hit_count"] == 0
+    assert_hits_live_check(host, b"55000" + b"B" * 120)
+
+
 def test_blocked_variant_does_not_hide_the_next_from_screening(start_toy):
     host = start_toy("inlined_handler.c")
     raise_alert(host, b"A" * 64)

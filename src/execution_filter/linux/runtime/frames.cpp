@@ -43,6 +43,12 @@ std::uint64_t hash_record(std::uint64_t return_slot, const FrameRecord& record) 
   return hash;
 }
 
+std::uint64_t hash_frame(const Context& context, const ActiveFrame& frame) {
+  FrameRecord record;
+  fill_record(context, frame, record);
+  return hash_record(frame.return_slot, record);
+}
+
 void displace_record(std::uint64_t return_slot, const FrameRecord& record) {
   auto& table = runtime_state.displaced_frames;
   const std::uint64_t hash = hash_record(return_slot, record);
@@ -57,12 +63,26 @@ void displace_record(std::uint64_t return_slot, const FrameRecord& record) {
 
 // Returns true after removing a displaced record that equals the frame.
 bool take_displaced_record(const Context& context, const ActiveFrame& frame) {
-  FrameRecord record;
-  fill_record(context, frame, record);
   std::uint32_t* const count =
-      find_value(runtime_state.displaced_frames, hash_record(frame.return_slot, record));
+      find_value(runtime_state.displaced_frames, hash_frame(context, frame));
   if (count != nullptr && --*count == 0) remove_value(runtime_state.displaced_frames, *count);
   return count != nullptr;
+}
+
+// A bijection that spreads the equidistant return slots of a recursion over all sets.
+std::uint64_t get_spill_key(std::uint64_t return_slot) {
+  const std::uint64_t product = return_slot * 0xbf58476d1ce4e5b9;
+  return product ^ (product >> 32);
+}
+
+const std::uint64_t* find_spilled_hash(std::uint64_t return_slot) {
+  return find_value(runtime_state.spilled_frames, get_spill_key(return_slot));
+}
+
+void spill_record(const Context& context, const ActiveFrame& frame) {
+  if (std::uint64_t* const hash =
+          find_or_add_value(runtime_state.spilled_frames, get_spill_key(frame.return_slot)))
+    *hash = hash_frame(context, frame);
 }
 
 void add_record(const Context& context, const ActiveFrame& frame) {
@@ -74,7 +94,8 @@ void add_record(const Context& context, const ActiveFrame& frame) {
   } else {
     record = find_or_add_value(runtime_state.frames, frame.return_slot);
   }
-  if (record != nullptr) fill_record(context, frame, *record);
+  if (record == nullptr) return spill_record(context, frame);
+  fill_record(context, frame, *record);
 }
 
 }  // namespace
@@ -95,6 +116,8 @@ void verify_frame(const Context& context, const Hook& hook, ThreadRecord& thread
   const ActiveFrame frame = thread.frame = locate_frame(context, hook);
   const FrameRecord* const record = find_value(runtime_state.frames, frame.return_slot);
   if (record == nullptr || record->function_id != hook.function_id) {
+    const std::uint64_t* const spilled_hash = find_spilled_hash(frame.return_slot);
+    if (spilled_hash != nullptr && *spilled_hash == hash_frame(context, frame)) return;
     // An overflow can replace a frame pointer. Reading an unmapped slot would abandon the check.
     const Operand& address = hook.frame.frame_address;
     const bool is_mapped = record != nullptr || (address.base == kRsp && !address.is_indirect);
@@ -117,6 +140,8 @@ void release_frame(const Context& context, ThreadRecord& thread) {
   thread.frame.return_slot = 0;
   if (const FrameRecord* const record = find_value(runtime_state.frames, context.registers[kRsp])) {
     remove_value(runtime_state.frames, *record);
+  } else if (const std::uint64_t* const hash = find_spilled_hash(context.registers[kRsp])) {
+    remove_value(runtime_state.spilled_frames, *hash);
   }
 }
 

@@ -213,6 +213,8 @@ struct State {
   Table<StackBackup, 4> stack_backups;
   std::array<HeapAnchor, 16384> heap_anchors;
   Table<MarkedPage, 256> marked_pages;
+  // The hash of each record whose set in `frames` was full. It is sized for a stack of 8 MiB.
+  Table<std::uint64_t, 65536> spilled_frames;
 };
 
 }  // namespace tocsin::runtime
