@@ -26,6 +26,13 @@ def get_private_port(host, toy, index=0):
 
 def wait_for_coverage(host, expected_count=1):
     host.wait_for_filter_count(expected_count)
+    # While a back end is closed, its filters count before the supervisor has confirmed them.
+    host.wait_for_status(
+        lambda status: all(
+            service["serving"] or service["covered_filter_count"] >= service["filter_count"]
+            for service in status["services"]
+        )
+    )
     for entry in host.query("filter", "list"):
         assert entry["covered"], entry["coverage_gap"]
 
