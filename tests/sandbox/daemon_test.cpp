@@ -38,6 +38,28 @@ except PermissionError:
             "a");
 }
 
+TEST(DaemonTest, groups_change_after_setuid_only_with_an_effective_cap_setgid) {
+  EXPECT_EQ(make_pool(R"(
+import ctypes
+libc = ctypes.CDLL(None)
+PR_SET_KEEPCAPS, SETGID, NET_BIND_SERVICE = 8, 1 << 6, 1 << 10
+header, sets = (ctypes.c_uint32 * 2)(), (ctypes.c_uint32 * 6)()
+libc.capget(header, None)
+assert header[0] == 0x20080522
+assert libc.prctl(PR_SET_KEEPCAPS, 1, 0, 0, 0) == 0
+os.setgid(8)
+os.setuid(7)
+assert libc.setgroups(0, None) == -1
+assert libc.capget(header, sets) == 0 and (sets[0] & SETGID, sets[1] & SETGID) == (0, SETGID)
+sets[0] = SETGID
+assert libc.capset(header, sets) == libc.setgroups(0, None) == libc.setgid(9) == 0
+sets[0] = sets[1] = NET_BIND_SERVICE
+assert libc.capset(header, sets) == 0 and libc.setgroups(0, None) == libc.setgid(0) == -1)",
+                      {.files = {"/usr/lib/x86_64-linux-gnu/libffi.so.8"}})
+                .run_command("echo a"),
+            "a");
+}
+
 TEST(DaemonTest, seed_data_keeps_private_modes_and_empty_directories) {
   const TemporaryDirectory seed;
   require_value(write_file(seed.get_path() / "key", "", 0600));

@@ -59,25 +59,55 @@ std::int64_t write_ids(int task_id, const Registers& registers, const IdSet& ids
   return 0;
 }
 
+// capget and capset. Only CAP_SETGID is emulated: the other capabilities are the real ones, and
+// capset does not change them.
+std::optional<std::int64_t> run_capability_syscall(int task_id, const Registers& registers,
+                                                   EmulatedCredentials& credentials) {
+  constexpr std::uint32_t kSetgidMask = 1U << CAP_SETGID;
+  std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> sets{};
+  char* const set_bytes = reinterpret_cast<char*>(sets.data());
+  if (registers.orig_rax == SYS_capset) {
+    read_task_memory(task_id, registers.rsi, sizeof(sets[0])).copy(set_bytes, sizeof(sets[0]));
+    credentials.is_setgid_permitted &= (sets[0].permitted & kSetgidMask) != 0;
+    credentials.is_setgid_effective =
+        credentials.is_setgid_permitted && (sets[0].effective & kSetgidMask) != 0;
+    return 0;
+  }
+  std::uint32_t version = 0;
+  read_task_memory(task_id, registers.rdi, sizeof(version))
+      .copy(reinterpret_cast<char*>(&version), sizeof(version));
+  // The kernel answers a probe for its version, and the obsolete versions.
+  if (registers.rsi == 0 || version != _LINUX_CAPABILITY_VERSION_3) return std::nullopt;
+  const auto read_set = [&](std::string_view field_name, bool has_setgid) {
+    const std::string text = read_status_field(task_id, field_name);
+    return static_cast<std::uint32_t>(std::strtoull(text.c_str(), nullptr, 16)) |
+           (has_setgid ? kSetgidMask : 0);
+  };
+  const bool is_effective =
+      credentials.is_setgid_effective ||
+      (credentials.is_setgid_permitted && credentials.user_ids[kEffective] == 0);
+  sets[0] = {.effective = read_set("CapEff", is_effective),
+             .permitted = read_set("CapPrm", credentials.is_setgid_permitted),
+             .inheritable = read_set("CapInh", false)};
+  return write_task_memory(task_id, registers.rsi, Bytes(set_bytes, sizeof(sets))) ? 0 : -EFAULT;
+}
+
 std::optional<std::int64_t> run_credential_syscall(int task_id, const Registers& registers,
                                                    EmulatedCredentials& credentials) {
-  auto& [user_ids, group_ids, groups, session_id, keeps_capabilities] = credentials;
+  auto& [user_ids, group_ids, groups, session_id, keeps_capabilities, is_setgid_permitted,
+         is_setgid_effective] = credentials;
   const IdSet arguments = {static_cast<std::uint32_t>(registers.rdi),
                            static_cast<std::uint32_t>(registers.rsi),
                            static_cast<std::uint32_t>(registers.rdx)};
   const bool is_privileged = user_ids[kEffective] == 0;
-  // setpriv changes its user before its groups. Daemons check that root's IDs cannot be regained.
-  const bool can_set_group = is_privileged || (keeps_capabilities && group_ids[kEffective] == 0);
+  const bool can_set_group = is_privileged || is_setgid_effective;
   switch (registers.orig_rax) {
     case SYS_prctl:
-      if (arguments[0] == PR_SET_KEEPCAPS) keeps_capabilities = is_privileged && arguments[1] != 0;
+      if (arguments[0] == PR_SET_KEEPCAPS) keeps_capabilities = arguments[1] != 0;
       return std::nullopt;
+    case SYS_capget:
     case SYS_capset:
-      // Before its change of group, setpriv writes back the real sets, which never hold CAP_SETGID.
-      if (group_ids[kEffective] == 0) return 0;
-      if (const auto sets = read_task_value<__user_cap_data_struct>(task_id, registers.rsi))
-        keeps_capabilities &= (sets->permitted & CAP_TO_MASK(CAP_SETGID)) != 0;
-      return 0;
+      return run_capability_syscall(task_id, registers, credentials);
     case SYS_getuid:
       return user_ids[kReal];
     case SYS_getgid:
@@ -111,7 +141,7 @@ std::optional<std::int64_t> run_credential_syscall(int task_id, const Registers&
     case SYS_getsid:
       return session_id;
     case SYS_setgroups:
-      if (!is_privileged && !keeps_capabilities) return -EPERM;
+      if (!can_set_group) return -EPERM;
       groups = read_task_memory(task_id, registers.rsi,
                                 std::min(arguments[0], kMaxGroupCount) * kIdBytes);
       return 0;
@@ -128,8 +158,15 @@ std::optional<std::int64_t> run_credential_syscall(int task_id, const Registers&
 
 void emulate_credential_syscall(int task_id, const Registers& registers,
                                 EmulatedCredentials& credentials) {
+  const bool had_root_user_id = credentials.has_root_user_id();
+  const bool was_privileged = credentials.user_ids[kEffective] == 0;
   if (const auto result = run_credential_syscall(task_id, registers, credentials))
     skip_syscall(task_id, registers, *result);
+  // "Effect of user ID changes on capabilities" in capabilities(7).
+  if (had_root_user_id && !credentials.has_root_user_id() && !credentials.keeps_capabilities)
+    credentials.is_setgid_permitted = credentials.is_setgid_effective = false;
+  if (was_privileged && credentials.user_ids[kEffective] != 0)
+    credentials.is_setgid_effective = false;
 }
 
 void emulate_file_syscall(int task_id, Registers registers) {

@@ -238,6 +238,7 @@ Result<SeccompProgram> compile_replica_policy(bool starts_as_root) {
                        kCredentialChangeSyscalls);
   if (starts_as_root) {
     exceptions.add_rules(kTraceSyscall, kCredentialQuerySyscalls);
+    exceptions.add_rule(kTraceSyscall, SYS_capget);
     exceptions.add_rule(kTraceSyscall, SYS_prctl, {{0, Condition::MaskedEqual, PR_SET_KEEPCAPS}});
   }
   exceptions.deny_tracing_bypasses();
