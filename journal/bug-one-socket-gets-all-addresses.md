@@ -10,7 +10,7 @@
   each further IPv6 address gets a reserved port of `::1`. Moving the endpoint at `bind` was rejected: servers open the
   new socket before they close the old one.
   A service with `backend = "[::1]:PORT"` has routes too, and a plain guard [reaches IPv6 sockets over IPv6](bug-redis-refuses-ipv6-loopback.md).
-- **Limits.** On Windows, replicas and IPv6 clients use the first socket. With a PROXY header, a first socket at 0.0.0.0 gets the
+- **Limits.** On Windows, IPv6 clients use the first socket. With a PROXY header, a first socket at 0.0.0.0 gets the
   clients of `::`: an IPv6 socket cannot see the peer 127.0.0.1, which may be the only one whose headers the service trusts.
 - **Test.** `test_each_address_reaches_its_own_socket`, `test_each_address_of_both_families_reaches_its_own_socket`,
   `test_ipv6_backend_selects_the_socket_of_the_destination`, `test_plain_guard_selects_the_ipv6_wildcard_beside_a_first_ipv4_one`.

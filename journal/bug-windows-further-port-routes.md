@@ -6,3 +6,8 @@
 - **Cause:** Only the first port had routes, so the guard connected to the others at the first port's address.
 - **Fix:** Every port has routes, with their protocol. A socket that opens later reports its route too.
 - **Test:** `test_client_of_a_further_port_reaches_its_socket` in `tests/windows/test_ports.py`.
+- **Related mistakes:** A client whose destination matched none of a further port's sockets still hung, and now reaches the
+  first. Replays and screening ignored `socket_index`, so a bug behind a later socket gave no alert
+  (`test_overflow_behind_the_second_socket_of_a_port_is_proved_and_screened`). Tested under Wine only.
+- **Limit:** By reading, a replica counts a further port's IPv6 socket that the live service keeps unmoved, which shifts the
+  `socket_index` of the IPv4 sockets bound after it.

@@ -4,6 +4,5 @@
 - **Symptom.** Its second `bind` failed with `WSAEADDRINUSE`.
 - **Cause.** Both sockets were moved to the same private endpoint.
 - **Fix.** The second gets an address of 127.1.0.0/16, and the guard gets routes, as on Linux. Tested under Wine only.
-- **Limits.** UDP clients, replays and the clients of a socket that opens after the service is ready reach the first
-  socket.
+  For UDP, replays and late sockets, see [the later fix](bug-windows-further-port-routes.md).
 - **Test.** `test_client_reaches_the_second_socket_of_a_port`.

@@ -1,11 +1,13 @@
 """Guarding a port moves only the service's socket of that protocol."""
 
+import contextlib
 import socket
 
 import pytest
 
 from harness.cluster import TIMEOUT_SECONDS, wait_until
-from tests.windows.test_main_job import SERVICE
+from tests.windows.test_main_job import SERVICE, make_trigger
+from tests.windows.test_service_patterns import wait_until_covered
 from tests.windows.wine import WINDOWS_DIRECTORY, exchange
 
 
@@ -56,6 +58,7 @@ def test_datagram_reaches_the_second_socket_of_a_port(cluster):
     [
         ("0.0.0.0", ["127.0.0.1", "127.0.0.3"], []),
         ("::", ["0.0.0.0"], []),
+        ("::", ["192.0.2.1"], []),
         ("::", ["0.0.0.0"], ["AWAITS_CLIENT=1"]),
     ],
 )
@@ -79,3 +82,29 @@ def test_client_of_a_further_port_reaches_its_socket(
     with socket.create_connection(("127.0.0.3", unused_host.port), TIMEOUT_SECONDS) as connection:
         connection.sendall(b"\n")
         assert connection.recv(64) == further_addresses[-1].encode()
+
+
+def fetch_reply(address, port, request):
+    """Return b"" if the connection is reset or times out."""
+    with socket.create_connection((address, port), TIMEOUT_SECONDS) as connection:
+        connection.sendall(request)
+        with contextlib.suppress(ConnectionResetError, TimeoutError):
+            return connection.recv(64)
+    return b""
+
+
+def test_overflow_behind_the_second_socket_of_a_port_is_proved_and_screened(cluster):
+    host, _, linux_host = cluster.hosts
+    host.add_service(
+        name="fixture",
+        listen=f"127.0.0.3:{host.port}",
+        framing="line",
+        command=[SERVICE, "{port}", "tcp"],
+        environment=["FIRST_ADDRESS=127.0.0.1"],
+    )
+    cluster.start([host, linux_host])
+    fetch_reply("127.0.0.3", host.port, make_trigger("R", 0))
+    wait_until_covered(host)
+    assert wait_until(lambda: fetch_reply("127.0.0.3", host.port, b"#\n")) == b"1\n"
+    assert fetch_reply("127.0.0.3", host.port, make_trigger("R", 1)) == b""
+    assert fetch_reply("127.0.0.3", host.port, b"#\n") == b"2\n"

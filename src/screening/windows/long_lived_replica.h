@@ -54,8 +54,9 @@ class ReplicaConnection : public ClientConnection {
   static constexpr bool kSupportsReplyPorts = false;
 
   ReplicaConnection(LongLivedReplica& replica, std::size_t listener_index, const TlsParameters& tls,
-                    std::size_t /*socket_index*/)
-      : ClientConnection(*replica.replica_, listener_index, tls, kMaxRetainedReplyBytes),
+                    std::size_t socket_index)
+      : ClientConnection(*replica.replica_, listener_index, socket_index, tls,
+                         kMaxRetainedReplyBytes),
         token_(replica.connection_token_) {}
 
   void complete_reply() { transfer_data(); }

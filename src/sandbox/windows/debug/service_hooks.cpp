@@ -12,6 +12,10 @@ bool has_other_protocol(const PortMapping& mapping, std::uint64_t socket_type) {
   return socket_type == DWORD64(mapping.protocol == Protocol::Tcp ? SOCK_DGRAM : SOCK_STREAM);
 }
 
+bool is_route_of_port(const BackendRoute& route, const PortMapping& mapping) {
+  return route.protocol == mapping.protocol && route.backend.port == mapping.private_port;
+}
+
 }  // namespace
 
 Result<> ServiceHooks::add_hooks(const LoadedModule& module) {
@@ -91,7 +95,10 @@ void ServiceHooks::handle_bind(StoppedThread& thread) {
     return;
   if (!has_socket_type) return query_socket_type(thread);
   const PortMapping* mapping = find_mapping(address, thread.registers.R9);
-  if (mapping == nullptr) return;
+  if (mapping == nullptr) {
+    if (family == AF_INET6) unmoved_ipv6_ports_.insert(address.port());
+    return;
+  }
   const asio::ip::address requested_address = address.address();
   address.address(assign_address(requested_address, *mapping));
   address.port(mapping->private_port);
@@ -126,8 +133,7 @@ std::vector<BackendRoute> ServiceHooks::list_routes() const {
   const PortMapping& first = ports_.listeners.front();
   std::vector<BackendRoute> routes;
   std::ranges::copy_if(routes_, std::back_inserter(routes), [&](const BackendRoute& route) {
-    const bool is_first_port =
-        route.protocol == first.protocol && route.backend.port == first.private_port;
+    const bool is_first_port = is_route_of_port(route, first);
     // Without a route, the guard connects to a further port at the first port's address.
     const std::string default_address =
         is_first_port ? route.backend.address : get_endpoint().value_or(Endpoint()).address;
@@ -136,7 +142,34 @@ std::vector<BackendRoute> ServiceHooks::list_routes() const {
              other.backend.address != default_address;
     });
   });
+  for (std::size_t index = 1; index < endpoints_.size(); ++index) {
+    // An IPv6-only wildcard is an IPv4 client's last choice.
+    if (const auto& endpoint = endpoints_[index];
+        endpoint && needs_fallback_route(ports_.listeners[index]))
+      routes.push_back({"::", *endpoint, ports_.listeners[index].protocol});
+  }
   return routes;
+}
+
+// Whether a client whose destination matches none of the port's sockets would reach no socket.
+bool ServiceHooks::needs_fallback_route(const PortMapping& mapping) const {
+  if (mapping == ports_.listeners.front() || unmoved_ipv6_ports_.contains(mapping.private_port))
+    return false;
+  return std::ranges::none_of(routes_, [&](const BackendRoute& route) {
+    return is_route_of_port(route, mapping) &&
+           (route.public_address == "0.0.0.0" || route.public_address == "::" ||
+            route.backend.address == get_endpoint().value_or(Endpoint()).address);
+  });
+}
+
+std::optional<Endpoint> ServiceHooks::find_socket_endpoint(std::size_t listener_index,
+                                                           std::size_t socket_index) const {
+  if (socket_index == 0) return get_endpoint(listener_index);
+  for (const BackendRoute& route : routes_) {
+    if (is_route_of_port(route, ports_.listeners.at(listener_index)) && socket_index-- == 0)
+      return route.backend;
+  }
+  return get_endpoint(listener_index);
 }
 
 // An IPv4 address whose loopback address is taken by another one gets its own, in 127.1.0.0/16.

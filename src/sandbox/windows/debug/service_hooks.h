@@ -34,6 +34,9 @@ class ServiceHooks {
     return endpoints_.at(listener_index);
   }
   [[nodiscard]] bool has_opened_all_ports() const;
+  // A socket_index (see MessageRoute) that the port lacks stands for its first socket.
+  [[nodiscard]] std::optional<Endpoint> find_socket_endpoint(std::size_t listener_index,
+                                                             std::size_t socket_index) const;
   // Those of each port that has a listening socket at another private address than the guard's
   // default. The first port's IPv6 sockets have none.
   [[nodiscard]] std::vector<BackendRoute> list_routes() const;
@@ -48,6 +51,7 @@ class ServiceHooks {
                                                  const PortMapping& mapping);
   [[nodiscard]] const PortMapping* find_mapping(const SocketAddress& address,
                                                 std::uint64_t socket_type) const;
+  [[nodiscard]] bool needs_fallback_route(const PortMapping& mapping) const;
   void handle_bind(StoppedThread& thread);
   void query_socket_type(StoppedThread& thread);
   void handle_listen(const StoppedThread& thread);
@@ -62,6 +66,7 @@ class ServiceHooks {
   std::map<std::uint16_t, std::map<asio::ip::address, asio::ip::address>> assigned_addresses_;
   std::map<std::uint64_t, BoundSocket> bound_sockets_;  // Until they listen.
   std::vector<BackendRoute> routes_;
+  std::set<std::uint16_t> unmoved_ipv6_ports_;
   std::vector<std::optional<Endpoint>> endpoints_;  // By listener_index.
   std::uint64_t getsockopt_address_ = 0;
   std::set<DWORD> querying_thread_ids_;

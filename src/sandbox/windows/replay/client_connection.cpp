@@ -9,8 +9,8 @@ constexpr Duration kMaxStubExchangeTime = std::chrono::milliseconds(500);
 }  // namespace
 
 ClientConnection::ClientConnection(Replica& replica, std::size_t listener_index,
-                                   TlsParameters tls_parameters, std::size_t max_reply_bytes,
-                                   bool is_remote)
+                                   std::size_t socket_index, TlsParameters tls_parameters,
+                                   std::size_t max_reply_bytes, bool is_remote)
     : replica_(replica),
       listener_index_(
           listener_index > replica.get_spec().settings.extra_listeners.size() ? 0 : listener_index),
@@ -20,7 +20,7 @@ ClientConnection::ClientConnection(Replica& replica, std::size_t listener_index,
       preamble_(is_remote ? replica.get_spec().settings.remote_preamble.value_or("")
                           : replica.get_spec().settings.connection_preamble) {
   if (is_datagram() && listener_index_ != 0) preamble_.clear();
-  if (Result<FileDescriptor> socket = replica.connect_socket(listener_index_))
+  if (Result<FileDescriptor> socket = replica.connect_socket(listener_index_, socket_index))
     socket_ = std::move(*socket);
   is_closed_ = is_reset_ = !has_socket();
 }

@@ -15,8 +15,9 @@ class ClientConnection {
 
   // A connection that cannot be opened is closed from the start. A listener_index that the
   // service lacks stands for the first, because an error would spare the sender of a forged alert.
-  ClientConnection(Replica& replica, std::size_t listener_index, TlsParameters tls_parameters,
-                   std::size_t max_reply_bytes, bool is_remote = false);
+  ClientConnection(Replica& replica, std::size_t listener_index, std::size_t socket_index,
+                   TlsParameters tls_parameters, std::size_t max_reply_bytes,
+                   bool is_remote = false);
   ClientConnection(const ClientConnection&) = delete;
   ClientConnection& operator=(const ClientConnection&) = delete;
   ~ClientConnection() { close(); }

@@ -47,7 +47,8 @@ class Replay {
  private:
   struct Connection {
     Connection(Replica& replica, const MessageRoute& route, bool is_remote)
-        : socket(replica, route.listener_index, route.tls, kMaxSessionBytes, is_remote) {}
+        : socket(replica, route.listener_index, route.socket_index, route.tls, kMaxSessionBytes,
+                 is_remote) {}
 
     ClientConnection socket;
     std::size_t message_index = 0;

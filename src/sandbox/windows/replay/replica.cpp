@@ -72,9 +72,11 @@ PrivateListener Replica::get_listener(std::size_t listener_index) const {
   return {.protocol = spec_.protocol, .uses_tls = spec_.settings.tls.has_value()};
 }
 
-Result<FileDescriptor> Replica::connect_socket(std::size_t listener_index) {
+Result<FileDescriptor> Replica::connect_socket(std::size_t listener_index,
+                                               std::size_t socket_index) {
   auto lock = lock_state();
-  const std::optional<Endpoint> endpoint = hooks_.get_endpoint(listener_index);
+  const std::optional<Endpoint> endpoint =
+      hooks_.find_socket_endpoint(listener_index, socket_index);
   lock.unlock();
   if (!endpoint) return make_error("the replica has not opened listener_index={}", listener_index);
   TOCSIN_ASSIGN_OR_RETURN(address, to_socket_address(*endpoint));

@@ -41,7 +41,8 @@ class Replica final : private Debugger::Observer {
   // Waits until the service has opened its ports and is idle.
   [[nodiscard]] Result<> wait_until_ready();
   // Returns a connected socket.
-  [[nodiscard]] Result<FileDescriptor> connect_socket(std::size_t listener_index);
+  [[nodiscard]] Result<FileDescriptor> connect_socket(std::size_t listener_index,
+                                                      std::size_t socket_index);
   [[nodiscard]] PrivateListener get_listener(std::size_t listener_index) const;
   [[nodiscard]] StubServer& get_stubs() { return stubs_; }
 
