@@ -1,4 +1,4 @@
-// Which committee a host keeps, in memory and on disk, if the roster changes between two ticks.
+// Which committee a host keeps, in memory and on disk, after roster changes, and for how long.
 
 #include "tests/sim/fleet_fixture.h"
 
@@ -97,6 +97,80 @@ TEST_P(Handover, saved_committee_that_does_not_count_is_not_kept) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seed, Handover, list_seeds());
+
+// The roster of the hosts 0 to 2 has just replaced one that counted only the pilot host.
+class PilotHandover : public Handover {
+ protected:
+  void SetUp() override {
+    Handover::SetUp();
+    install_roster(pilot_index_, pilot_index_ + 1);
+    start_agents({2});
+    kill_peers();
+    install_roster(0, 3);
+    for (const HostIndex host : peer_indexes_) get_host(host).erase_disk();
+    start_peers();
+  }
+
+  void kill_peers() {
+    for (const HostIndex host : peer_indexes_) get_host(host).kill_agent();
+  }
+
+  void start_peers() {
+    for (const HostIndex host : peer_indexes_) start_agent_and_wait_until_serving(host);
+    fleet_->run_for(2s);
+  }
+
+  void expect_closure_without_peers() {
+    ASSERT_TRUE(get_host(pilot_index_).is_serving());
+    kill_peers();
+    fleet_->run_for(3s);
+    EXPECT_FALSE(get_host(pilot_index_).is_serving());
+  }
+
+  const HostIndex pilot_index_ = GetParam() % 3;
+  const std::array<HostIndex, 2> peer_indexes_{(pilot_index_ + 1) % 3, (pilot_index_ + 2) % 3};
+};
+
+TEST_P(PilotHandover, previous_committee_expires_after_10_s_of_quorum) {
+  fleet_->run_for(11s);
+  expect_closure_without_peers();
+}
+
+TEST_P(PilotHandover, second_roster_keeps_the_newest_committee_that_gave_a_quorum) {
+  install_roster(0, kHostCount);
+  fleet_->run_for(15s);
+  expect_closure_without_peers();
+}
+
+TEST_P(PilotHandover, second_roster_during_a_peer_outage_does_not_extend_the_oldest_committee) {
+  kill_peers();
+  fleet_->run_for(4s);
+  install_roster(0, kHostCount);
+  fleet_->run_for(125s);
+  EXPECT_FALSE(get_host(pilot_index_).is_serving());
+}
+
+TEST_P(PilotHandover, second_roster_after_a_pause_closes_no_host) {
+  get_host(pilot_index_).pause_host(4s);
+  fleet_->run_for(6s);
+  const auto lapse_count = fleet_->sum_counter(&Counters::lease_lapse_count);
+  install_roster(0, kHostCount);
+  fleet_->run_for(25s);
+  EXPECT_EQ(fleet_->sum_counter(&Counters::lease_lapse_count), lapse_count);
+  expect_closure_without_peers();
+}
+
+TEST_P(PilotHandover, return_to_the_pilot_roster_during_a_peer_outage_closes_no_host) {
+  kill_peers();
+  fleet_->run_for(4s);
+  const auto lapse_count = fleet_->sum_counter(&Counters::lease_lapse_count);
+  install_roster(pilot_index_, pilot_index_ + 1);
+  fleet_->run_for(15s);
+  EXPECT_EQ(fleet_->sum_counter(&Counters::lease_lapse_count), lapse_count);
+  EXPECT_TRUE(get_host(pilot_index_).is_serving());
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, PilotHandover, list_seeds(9));
 
 }  // namespace
 }  // namespace tocsin::sim

@@ -140,6 +140,26 @@ def test_host_that_gets_a_larger_roster_before_its_first_quorum_can_restart(crea
     cluster.start([first])
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="see Known issues in README.md")
+def test_saved_witnesses_without_any_quorum_do_not_displace_newer_ones(create_cluster):
+    first, second, third, *_ = cluster = create_cluster(12)
+    for host in (first, second, third):
+        host.add_toy(FREIGHT)
+    rows = read_inventory(cluster)
+    roster_path = cluster.directory / "roster.signed"
+    first.start()
+    wait_until(lambda: list(first.directory.rglob("witnesses")))
+    first.stop(signal.SIGTERM)
+    os.replace(sign_roster(cluster, rows[:3], options=["--allow-removals", 9]), roster_path)
+    first.start()
+    first.wait_for_status(lambda status: status["lease"]["state"] == "no_quorum")
+    first.run("roster", "apply", sign_roster(cluster, rows))
+    cluster.start([second, third])
+    with contextlib.suppress(TimeoutError):
+        wait_until(lambda: first.get_status()["serving"], timeout=10)
+    assert first.get_status()["serving"]
+
+
 def test_saved_witnesses_do_not_open_a_host_that_starts_alone_with_a_larger_roster(create_cluster):
     pilot, *others = cluster = create_cluster(5)
     for host in cluster:

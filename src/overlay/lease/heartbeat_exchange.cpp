@@ -41,7 +41,10 @@ void HeartbeatExchange::run_tick() {
     parent_index_ = is_inner_node() ? (parent_index_ + 1) % relay_count
                                     : context_.random.draw_index(relay_count);
   }
-  if (remainder < kAmpleRemainder || state_.is_late() || sends_bundles() ||
+  // A handover ends by the current committee's evidence, even if the previous one's is ample.
+  const Duration current_remainder =
+      state_.table.compute_deadline(state_.table.get_committees().front()) - current_time;
+  if (current_remainder < kAmpleRemainder || state_.is_late() || sends_bundles() ||
       has_unpushed_heartbeats_)
     poll_parent();
   if (is_redundant_) broadcast_heartbeats();

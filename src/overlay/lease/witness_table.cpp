@@ -83,12 +83,11 @@ void WitnessTable::set_committee(const Committee& committee) {
   const Membership& membership = *context_.membership;
   // A first quorum may be newer than the last tick.
   if (roster_version_ != 0) update_quorum_state();
-  // Of two earlier committees, the one that supports the lease is kept.
+  // The previous committee is the newest that has given a quorum, or else the first: the same rule
+  // as for the saved one. Deadlines cannot decide, since a one-host committee's is always latest.
   CommitteeView kept;
   if (!committees_.empty()) kept = committees_.back();
-  if (std::exchange(has_had_quorum_, false) &&
-      compute_deadline(committees_.front()) >= compute_deadline(get_committees().back()))
-    kept = committees_.front();
+  if (std::exchange(has_had_quorum_, false)) kept = committees_.front();
   for (WitnessEntry& entry : entries_) {
     const auto host = membership.find_host(entry.host_id);
     entry.committee_mask = host && (entry.committee_mask & kept.mask) != 0 ? kPreviousMask : 0;
