@@ -10,16 +10,15 @@
 namespace tocsin {
 namespace {
 
-constexpr std::size_t kMaxFormerDigestCount = 256;
+constexpr std::size_t kMaxFormerDigestCount = 384;  // A key with its certificate has three.
 
 std::vector<std::string> list_current_digests(const Config& config) {
   std::set<std::string> digests;
   for (const ServiceConfig& service : config.services) {
     if (!service.guard.tls) continue;
     digests.merge(list_key_digests(service.guard.tls->key));
-    digests.insert(compute_certificate_digest(service.guard.tls->certificate));
+    digests.merge(list_certificate_digests(service.guard.tls->certificate));
   }
-  digests.erase("");
   return {digests.begin(), digests.end()};
 }
 

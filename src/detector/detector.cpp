@@ -189,8 +189,9 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
       if (result.check.verdict == Verdict::Verified && !pool_.is_known_bug(result.check.bug)) {
         raise_alert(result.check.bug, session, source);
       } else if (result.check.verdict == Verdict::Verified && !session.is_truncated) {
-        if (handlers_.on_variant)
-          handlers_.on_variant(result.check.bug, list_scripts_with_first_socket(session).front(),
+        const std::vector<ReplayScript> forms = list_scripts_with_first_socket(session);
+        if (handlers_.on_variant && result.script_index < forms.size())
+          handlers_.on_variant(result.check.bug, forms[result.script_index],
                                source != DetectionSource::Screening);
         if (source != DetectionSource::Screening) report_known_bug(result.check.bug, session);
       }

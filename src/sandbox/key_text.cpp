@@ -18,7 +18,8 @@ std::optional<Bytes> substitute_former_identity(const TlsFiles& files, ByteView 
   };
   if (std::ranges::any_of(list_key_digests(content), is_former))
     return files.replica_key + files.replica_certificate;
-  if (is_former(compute_certificate_digest(content))) return files.replica_certificate;
+  if (std::ranges::any_of(list_certificate_digests(content), is_former))
+    return files.replica_certificate;
   return std::nullopt;
 }
 

@@ -55,6 +55,7 @@ struct SessionResult {
   bool has_ended_early = false;  // Refuted, but the replica never read the last message.
   bool depends_on_end_of_input = false;  // Verified; as in Proof.
   Duration duration{};                   // The time for which the job occupied a worker.
+  std::size_t script_index = 0;  // Verified: the script that shows the bug. It is not validated.
 };
 
 struct SelfTestResult {

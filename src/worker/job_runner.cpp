@@ -164,6 +164,7 @@ Result<JobRunner::Report> JobRunner::run_classification(const worker_protocol::J
     set_verdict(report, verification.result);
     report.set_depends_on_end_of_input(verification.proof &&
                                        verification.proof->depends_on_end_of_input);
+    report.set_script_index(static_cast<std::uint32_t>(&script - scripts.data()));
     if (report.has_bug()) break;
     if (outcome.sent_message_count < script.messages.size()) report.set_has_ended_early(true);
     if (!verification.observation.divergence) report.set_is_faithful(true);

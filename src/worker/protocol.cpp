@@ -81,6 +81,7 @@ Result<SessionResult> decode_verdict(const worker_protocol::Report& message) {
     TOCSIN_ASSIGN_OR_RETURN(bug, decode_bug(message.bug()));
     result.check.verdict = Verdict::Verified;
     result.check.bug = std::move(bug);
+    result.script_index = message.script_index();
     result.depends_on_end_of_input = message.depends_on_end_of_input();
   } else if (message.has_reached_replica_limit()) {
     result.check.verdict = Verdict::Inconclusive;

@@ -69,6 +69,12 @@ Result<> test_service(Replayer& replayer, const ReplicaSettings& settings,
                               ? replay_samples(replayer, {samples.begin(), samples.end()}, report)
                               : replay_probe(replayer, settings, report));
   report.set_has_answered(true);
+  // Detection traces a session of a later socket on the first one, if that behaves alike.
+  if (std::ranges::any_of(observation.script.layout.routes, &MessageRoute::socket_index)) {
+    auto alternative = replayer.observe_script(remove_socket_indices(observation.script),
+                                               /*inspects_heap=*/false);
+    if (alternative && !alternative->divergence) observation = std::move(*alternative);
+  }
   const TimePoint start_time = get_current_time();
   if (!replayer.add_trace(observation).value_or(false)) return {};
   report.set_trace_nanoseconds((get_current_time() - start_time).count());

@@ -2,6 +2,7 @@
 
 import hashlib
 import signal
+import subprocess
 import sys
 
 import pytest
@@ -70,7 +71,10 @@ ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER).load_cert_chain(*sys.argv[-2:])
 """
 
 
-def test_replica_starts_with_a_former_identity_that_the_service_still_loads(create_cluster):
+@pytest.mark.parametrize("is_renewed", [False, True])
+def test_replica_starts_with_a_former_identity_that_the_service_still_loads(
+    create_cluster, is_renewed
+):
     (host,) = cluster = create_cluster(1)
     paths = create_identity(host.directory / "tls")
     copies = [path.with_suffix(".old") for path in paths.values()]
@@ -84,6 +88,9 @@ def test_replica_starts_with_a_former_identity_that_the_service_still_loads(crea
     cluster.start()
     host.stop(signal.SIGTERM)
     create_identity(host.directory / "tls")
+    if is_renewed:
+        renewal = ["openssl", "req", "-x509", "-subj", "/CN=depot.test", "-key", copies[1]]
+        subprocess.run([*renewal, "-out", copies[0]], check=True)
     script_path.write_text(SECOND_IDENTITY_SOURCE + SERVICE_PATH.read_text())
     cluster.start()
     reply = host.query("service", "test", "tls")["reply"]

@@ -1,13 +1,18 @@
 """Alerts and screening for a service with different code behind two addresses of one port."""
 
+import os
+import socket
+
 import pytest
 
-from harness.cluster import wait_until
+from harness.cluster import TIMEOUT_SECONDS, wait_until
 from tests.system.execution_filters import wait_for_coverage, wait_for_service
-from tests.system.test_backend_routes import fetch_reply
+from tests.system.test_backend_routes import PEER_SOURCE, fetch_reply
+from tests.system.test_backend_routes import start_service  # noqa: F401
 from tests.system.test_check_accuracy import compile_toy
 from tests.system.test_proofs import SOURCE_DIRECTORY
 
+# flake8: noqa: F811
 VERSION_OFFSET = 4
 
 
@@ -42,3 +47,97 @@ def test_exploit_of_the_second_socket_gives_a_filter(
     assert not peer.read_events("service_stopped")
     if vulnerable_index == 1:
         assert fetch_reply(peer, b"B" * 150, protocol) == "OK\n"
+
+
+@pytest.fixture
+def start_pair(create_cluster, tmp_path):
+    def start_hosts(source_name, origin_addresses, peer_addresses=None, protocol="tcp"):
+        program_path = compile_toy(str(SOURCE_DIRECTORY / source_name), tmp_path, "")
+        cluster = create_cluster(2)
+        for host, addresses in zip(cluster, [origin_addresses, peer_addresses or origin_addresses]):
+            host.add_service(
+                name="toy",
+                listen=f"0.0.0.0:{host.port}",
+                allow=["127.0.0.0/8"],
+                protocol=protocol,
+                command=[program_path, "{port}", *addresses.split()],
+            )
+        cluster.start()
+        for host in cluster:
+            wait_for_service(host, lambda status: status["can_verify"])
+        return cluster
+
+    return start_hosts
+
+
+@pytest.mark.parametrize("direction", [1, -1])
+def test_ipv6_socket_shifts_no_ipv4_socket_index(start_pair, direction):
+    layouts = ["s127.0.0.1 s::1 v127.0.0.3", "s127.0.0.1 v127.0.0.3"]
+    origin, peer = start_pair("listed_sockets.c", *layouts[::direction])
+    fetch_reply(origin, b"A" * 120, address="127.0.0.3")
+    peer.wait_for_filter_count()
+
+
+def test_missing_ipv4_socket_is_not_replaced_by_an_ipv6_socket(start_service):
+    # As with the address of a network interface, only the live service can bind 127.0.0.3.
+    prefix = f"""import os, sys
+if os.path.realpath("/proc/self/ns/net").split("/")[-1] != "{os.readlink('/proc/self/ns/net')}":
+    sys.argv.remove("127.0.0.3")
+"""
+    source = PEER_SOURCE.replace(
+        "client.recv(100)", 'if client.recv(100) and ":" in address: continue'
+    )
+    source = source.replace('f"{address} {client.getpeername()[0]}"', '"accepted"')
+    host = start_service(prefix + source, "127.0.0.1", "127.0.0.3", "::1")
+    wait_for_service(host, lambda status: status["can_verify"])
+    assert fetch_reply(host, address="127.0.0.3") == "accepted"
+    host.run("service", "test", "sites", "--recent")
+
+
+def test_replica_can_reply_through_its_first_udp_socket(start_pair):
+    origin, peer = start_pair("shared_reply_socket.c", "127.0.0.1 127.0.0.3", protocol="udp")
+
+    def send_label(host, label):
+        client = socket.socket(type=socket.SOCK_DGRAM)
+        client.settimeout(TIMEOUT_SECONDS)
+        client.connect(("127.0.0.3", host.port))
+        client.send(b"HELLO")
+        client.send(client.recv(100) + b" " + label)
+        return client
+
+    send_label(origin, b"Z" * 120).close()
+    wait_for_coverage(peer)
+    with send_label(peer, b"label") as client:
+        assert client.recv(100) == b"OK"
+    peer.run("service", "test", "toy", "--recent")
+    send_label(peer, b"Y" * 150).close()
+    wait_until(lambda: peer.read_events("input_blocked") or peer.read_events("service_stopped"))
+    assert not peer.read_events("service_stopped")
+
+
+def test_input_filter_blocks_only_on_vulnerable_sockets(start_pair):
+    origin, peer = start_pair("listed_sockets.c", "v127.0.0.1 s127.0.0.3 v127.0.0.4")
+    request = b"A" * 120
+    fetch_reply(origin, request)
+    wait_for_coverage(peer)
+    assert fetch_reply(peer, request, address="127.0.0.3") == "OK"
+    for address in ("127.0.0.4", "127.0.0.1"):
+        assert not fetch_reply(peer, request, address=address)
+    wait_until(lambda: peer.read_events("input_blocked"))
+    assert not peer.read_events("service_stopped")
+
+
+def test_session_of_a_later_socket_with_shared_code_is_traceable(start_pair):
+    host, _ = start_pair("listed_sockets.c", "v127.0.0.1 v127.0.0.3")
+    assert fetch_reply(host, address="127.0.0.3") == "OK"
+    assert host.query("service", "test", "toy", "--recent")["traceable"]
+
+
+@pytest.mark.parametrize("addresses", [["127.0.0.1", "::"], ["::1", "0.0.0.0"]])
+def test_replay_reaches_a_later_socket_of_another_family(start_service, addresses):
+    condition = "if client.recv(100) and address == sys.argv[1]: continue"
+    source = PEER_SOURCE.replace("client.recv(100)", condition)
+    source = source.replace("family=", 'dualstack_ipv6=name == "::", family=')
+    host = start_service(source, *addresses)
+    wait_until(lambda: fetch_reply(host, address="127.0.0.3"))
+    host.run("service", "test", "sites", "--recent")

@@ -49,6 +49,18 @@ TEST(WorkerPool, screens_a_service_whose_main_thread_has_exited) {
       Verdict::Verified));
 }
 
+TEST(WorkerPool, reports_the_index_of_the_verified_script) {
+  PoolFixture fixture(make_pool_options("toys/freightd"));
+  const auto result = fixture.wait_for_result<SessionResult>([&](const auto& handler) {
+    fixture.pool.classify_session(JobKind::Test,
+                                  {{.messages = {freight::encode_request('P')}},
+                                   {.messages = freight::build_label_trigger()}},
+                                  handler);
+  });
+  ASSERT_TRUE(has_verdict(result.check, Verdict::Verified));
+  EXPECT_EQ(result.script_index, 1);
+}
+
 TEST(WorkerPool, proves_a_decimal_target_with_every_challenge_without_tracing) {
   const std::string program = get_sibling_path("sandbox-fixtures/fixture_service");
   PoolFixture fixture({.service = "fixture",

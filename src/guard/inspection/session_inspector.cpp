@@ -158,9 +158,15 @@ FilterAction SessionInspector::admit_frame(ByteView bytes, FrameKind kind, Admis
   GuardCounters& counters = context_.counters;
   const bool is_observed = context_.settings.mode == GuardMode::Observe;
   append_to_log(bytes, kind);
-  const auto [action, filter_id] = classify_last_frame(admission);
+  auto [action, filter_id] = classify_last_frame(admission);
   const bool is_approved = approved_frame_count_ > 0;
   if (is_approved) --approved_frame_count_;
+  // An input filter describes the first socket's code. On another socket, screening can overrule a
+  // match, which stays blocked if it cannot be screened.
+  const bool is_unconfirmed_match = action == FilterAction::Block && session_->socket_index != 0 &&
+                                    !is_stop_command_ && !is_observed &&
+                                    !(is_approved && is_batch_unscreened_);
+  if (is_unconfirmed_match) action = FilterAction::Screen;
   if (action == FilterAction::Block) delegate_.report_block(filter_id, bytes, false);
   if (is_observed) {
     if (admission == Admission::Hold) ++counters.would_hold_count;
@@ -169,8 +175,8 @@ FilterAction SessionInspector::admit_frame(ByteView bytes, FrameKind kind, Admis
       delegate_.report_unscreened_frame();
     }
   } else if (action == FilterAction::Screen &&
-             (is_approved ||
-              (!has_hit_at_end_ && delegate_.should_skip_screening(admission, current_time)))) {
+             (is_approved || (!has_hit_at_end_ && !is_unconfirmed_match &&
+                              delegate_.should_skip_screening(admission, current_time)))) {
     ++(is_approved && !is_batch_unscreened_ ? counters.screened_frame_count
                                             : counters.unscreened_frame_count);
   } else if (action != FilterAction::Pass) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/replay_script.h"
+#include "common/socket_index.h"
 
 namespace tocsin {
 namespace {
@@ -85,12 +86,19 @@ std::uint8_t find_socket_index(std::span<const ServiceRoute> routes, const Socke
   // Replays connect over IPv4, so that socket would see a mapped peer, which it may refuse.
   if (backend.address().is_v6()) return 0;
   std::vector<asio::ip::address> addresses;  // A dual-stack socket can have two routes.
+  std::size_t ipv6_index = kFirstIpv6SocketIndex;
   for (const ServiceRoute& route : routes) {
     if (route.is_closed || route.is_connected) continue;
     const std::size_t index =
         std::ranges::find(addresses, route.public_address) - addresses.begin();
-    if (index == kMaxSocketCount) break;
-    if (route.backend == backend) return static_cast<std::uint8_t>(index);
+    if (index > 0 && route.public_address.is_v6() && !route.is_dual_stack) {
+      if (route.backend == backend)
+        return static_cast<std::uint8_t>(ipv6_index < kMaxSocketCount ? ipv6_index : 0);
+      ++ipv6_index;
+      continue;
+    }
+    if (route.backend == backend)
+      return static_cast<std::uint8_t>(index < kFirstIpv6SocketIndex ? index : 0);
     if (index == addresses.size()) addresses.push_back(route.public_address);
   }
   return 0;

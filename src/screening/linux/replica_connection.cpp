@@ -30,6 +30,8 @@ ReplicaConnection::ReplicaConnection(LongLivedReplica& replica, std::size_t list
     socket_ = std::move(*socket);
   is_closed_ = !has_socket();
   if (protocol_ == Protocol::Tcp) unsent_ = replica.get_spec().settings.connection_preamble;
+  // A connected UDP socket would drop the replies that the service sends through its first socket.
+  if (server_ != replica.get_endpoint(listener_)) track_reply_port();
 }
 
 void ReplicaConnection::close() {

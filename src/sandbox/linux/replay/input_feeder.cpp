@@ -57,11 +57,13 @@ Result<> InputFeeder::open_connection(const MessageRoute& route) {
   const Bytes preamble = is_client_remote_ ? spec_.settings.remote_preamble.value_or("")
                                            : spec_.settings.connection_preamble;
   int socket = sockets_.client.get();
-  const bool tracks_reply_port =
-      !is_tcp && std::ranges::any_of(get_script().layout.routes, [&](const MessageRoute& route) {
+  const bool opens_reply_port =
+      std::ranges::any_of(get_script().layout.routes, [&](const MessageRoute& route) {
         return route.connection_index == connections_.size() + 1 &&
                is_reply_port(route.listener_index, listener_count);
       });
+  // A connected UDP socket would drop the replies that the service sends through its first socket.
+  const bool tracks_reply_port = !is_tcp && (opens_reply_port || server.address != server_.address);
   if (!connections_.empty() || listener_index != 0 || server != server_ || is_client_remote_ ||
       tracks_reply_port) {
     // An unused connection would occupy a service that serves one client at a time.

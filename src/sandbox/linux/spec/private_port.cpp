@@ -15,6 +15,13 @@
 namespace tocsin {
 namespace {
 
+constexpr std::size_t kMaxAddressCount = 4096;
+
+bool is_ipv6_only_bind(const std::string& requested_address, int socket) {
+  return requested_address == "::" ? is_ipv6_only_socket(socket)
+                                   : requested_address.find(':') != std::string::npos;
+}
+
 void write_address(Bytes& socket_name, const std::string& address, bool is_ipv6) {
   const in6_addr mapped = to_mapped_address(address);
   const ByteView bytes(reinterpret_cast<const char*>(&mapped), sizeof(mapped));
@@ -38,7 +45,8 @@ bool has_ipv6_loopback() {
 
 }  // namespace
 
-std::string make_further_address(std::size_t index) {
+std::string make_further_address(std::size_t index, bool uses_ipv6_range) {
+  if (uses_ipv6_range) index += kMaxAddressCount;
   return fmt::format("127.1.{}.{}", index / 256, index % 256);
 }
 
@@ -71,12 +79,12 @@ void PrivatePort::reserve_endpoints(PortReservations& reservations) {
 }
 
 const std::string& PrivatePort::Listener::assign_address(const std::string& requested_address,
-                                                         bool is_ipv6_socket) {
-  constexpr std::size_t kMaxAddressCount = 4096;
+                                                         bool is_ipv6_socket,
+                                                         bool uses_ipv6_range) {
   const std::size_t index = assigned_addresses.size();
   if (index == kMaxAddressCount) return endpoint.address;
-  const auto [entry, is_new] =
-      assigned_addresses.try_emplace(requested_address, make_further_address(index));
+  const auto [entry, is_new] = assigned_addresses.try_emplace(
+      requested_address, make_further_address(index, uses_ipv6_range));
   if (is_new && !is_endpoint_assigned && (is_ipv6_socket || endpoint.address != "::1")) {
     is_endpoint_assigned = true;
     entry->second = endpoint.address;
@@ -158,9 +166,7 @@ bool PrivatePort::can_keep_ipv6_family(const Listener& listener,
 Endpoint PrivatePort::choose_endpoint(Listener& listener, const std::string& requested_address,
                                       int socket) const {
   const std::uint16_t port = listener.endpoint.port;
-  const bool is_ipv6_only = requested_address == "::"
-                                ? is_ipv6_only_socket(socket)
-                                : requested_address.find(':') != std::string::npos;
+  const bool is_ipv6_only = is_ipv6_only_bind(requested_address, socket);
   const bool keeps_family = is_ipv6_only && can_keep_ipv6_family(listener, requested_address);
   if (keeps_family && listener.ipv6_address.empty() && listener.endpoint.address != "::1" &&
       reservations_->reserve_endpoint(listener.protocol, {"::1", port})) {
@@ -199,7 +205,10 @@ std::string PrivatePort::choose_address(Listener& listener, const std::string& r
   if (requested_address == "::") listener.is_wildcard_dual_stack = !is_ipv6_only_socket(socket);
   const bool is_dual_stack = requested_address == "::" && listener.is_wildcard_dual_stack;
   if (!is_dual_stack && requested_address == listener.ipv6_address) return "::1";
-  const std::string& address = listener.assign_address(requested_address, is_ipv6_socket(socket));
+  const bool uses_ipv6_range =
+      reservations_ == nullptr && is_ipv6_only_bind(requested_address, socket);
+  const std::string& address =
+      listener.assign_address(requested_address, is_ipv6_socket(socket), uses_ipv6_range);
   if (!is_dual_stack || !accepts_ipv6_clients_) return address;
   if (listener.protocol == Protocol::Tcp || !has_only_source_rule()) return "::";
   // No reply from "::" would reach the guard, so the socket serves one address family.

@@ -15,7 +15,8 @@
 namespace tocsin {
 
 // The address of a port's socket number `index`, unless that socket has the endpoint's address.
-[[nodiscard]] std::string make_further_address(std::size_t index);
+// A replica's IPv6-only sockets have a separate range, by which find_socket_endpoint tells them.
+[[nodiscard]] std::string make_further_address(std::size_t index, bool uses_ipv6_range);
 
 // Performs a traced service's binds to its private ports, so that each port is reachable only at a
 // known address whatever address the service asks for. The first address that the service requests
@@ -93,7 +94,8 @@ class PrivatePort {
 
     void release_addresses();
     [[nodiscard]] const std::string& assign_address(const std::string& requested_address,
-                                                    bool is_ipv6_socket);
+                                                    bool is_ipv6_socket,
+                                                    bool uses_ipv6_range = false);
     [[nodiscard]] std::optional<std::string> find_requested_address(const Endpoint& bound) const;
   };
 
