@@ -9,6 +9,4 @@
 - **Second fix.** A seccomp filter cannot see the address of `sendmsg`. So the supervisor follows a task's calls from its
   creation of a Unix datagram socket until the first use, for at most 10,000 calls. If that use needs the translation, it
   follows them until the close. Cost: two stops for each such call. The same test covers it.
-- **Open,** by reading: a sender that requires a leading `/`, or whose first `sendmsg` comes later or from another thread.
-  A path of the relay's own was rejected without a trial: it would be missing in a chroot that contains only systemd's
-  socket, and an AppArmor profile that permits only that one would probably deny it.
+- **Third fix.** The address is a path where possible. See `bug-watchdog-thread-fails-sendmsg.md`, also for what stays open.

@@ -131,6 +131,7 @@ listener = socket.create_server(("127.0.0.1", 7000))
 systemd.sd_notify(0, b"READY=1")
 serve_clients(lambda record: os.write(state, record), listener)
 """
+EXITING_HANDLER_SOURCE = "libc = ctypes.CDLL(None); libc.signal(signal.SIGSEGV, libc._exit)"
 STORE_SETTINGS = "Type=notify\nFileDescriptorStoreMax=1"
 RELOAD_SETTINGS = """ExecReload=/bin/kill -HUP $MAINPID
 ExecReload=timeout 20 sh -c 'until test -s reloaded; do sleep 0.1; done'
@@ -192,8 +193,9 @@ def test_service_that_stores_its_listener_serves_after_a_restart(host):
     wait_until(lambda: send_request(host, "ping") not in ("", main_pid))
 
 
-def test_service_gets_its_stored_state_after_a_crash(host):
-    adopt_store(host, NOTIFYING_SOURCE + STORED_STATE_SOURCE, STORE_SETTINGS)
+@pytest.mark.parametrize("handler", ["", EXITING_HANDLER_SOURCE], ids=["signal", "exit_status"])
+def test_service_gets_its_stored_state_after_a_crash(host, handler):
+    adopt_store(host, NOTIFYING_SOURCE + handler + STORED_STATE_SOURCE, STORE_SETTINGS)
     for _ in range(2):
         kill_and_wait_for_restart(host, send_request(host, "ping"), "SEGV")
         assert read_state_file(host, "loaded") == "parcel"

@@ -6,7 +6,7 @@ import pytest
 
 from harness.cluster import wait_until
 from tests.system.systemd_host import create_systemd_host
-from tests.system.test_unit_writes import REQUEST_SCRIPT, adopt_store
+from tests.system.test_unit_writes import REQUEST_SCRIPT, adopt_store, read_state_file, send_request
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="the units run as several users")
 
@@ -27,12 +27,65 @@ STATEMENTS_BY_NAME = {
     "second_sendmsg": "[sender.sendmsg([part], [], 0, path) for part in (b'ERRNO=0', text)]",
     "padded": "ctypes.CDLL(None).sendto(sender.fileno(), text, len(text), 0, address, 110)",
 }
+THREAD_STATEMENT = """import threading
+    threading.Thread(target=sender.sendmsg, args=[[text], [], 0, path]).start()"""
+CHROOT_STATEMENT = """os.chroot(".")
+    sender.sendmsg([text], [], 0, path)"""
+COUNTING_STATEMENT = """import resource
+    sender.sendmsg([text], [], 0, path)
+    start_count = resource.getrusage(resource.RUSAGE_SELF).ru_nvcsw
+    for _ in range(2000):
+        os.getppid()
+    switch_count = resource.getrusage(resource.RUSAGE_SELF).ru_nvcsw - start_count
+    pathlib.Path("switch_count").write_text(str(switch_count))"""
 
 
+@pytest.fixture
+def host(package_path, tmp_path):
+    with create_systemd_host(package_path, tmp_path) as systemd_host:
+        systemd_host.write_file("/opt/request.sh", REQUEST_SCRIPT)
+        yield systemd_host
+
+
+def wait_for_status_text(host, text):
+    wait_until(lambda: text in host.run_shell("systemctl show -P StatusText store").stdout)
+
+
+def adopt_notifying_store(host, statement, settings=""):
+    adopt_store(host, NOTIFYING_SOURCE.format(statement=statement), f"Type=notify\n{settings}")
+    wait_for_status_text(host, "parcel")
+
+
+@pytest.mark.parametrize("settings", ["", "ReadOnlyPaths=/dev/shm"], ids=["path", "abstract"])
 @pytest.mark.parametrize("name", STATEMENTS_BY_NAME)
-def test_service_may_take_the_notification_address_for_a_path(package_path, tmp_path, name):
-    with create_systemd_host(package_path, tmp_path) as host:
-        host.write_file("/opt/request.sh", REQUEST_SCRIPT)
-        source = NOTIFYING_SOURCE.format(statement=STATEMENTS_BY_NAME[name])
-        adopt_store(host, source, "Type=notify")
-        wait_until(lambda: "parcel" in host.run_shell("systemctl show -P StatusText store").stdout)
+def test_service_may_take_the_notification_address_for_a_path(host, name, settings):
+    adopt_notifying_store(host, STATEMENTS_BY_NAME[name], settings)
+
+
+def test_thread_notifies_through_the_socket_of_another_thread(host):
+    adopt_notifying_store(host, THREAD_STATEMENT, "ProtectSystem=strict\nPrivateTmp=yes")
+
+
+def test_open_notification_socket_causes_no_syscall_stops(host):
+    adopt_notifying_store(host, COUNTING_STATEMENT)
+    assert int(read_state_file(host, "switch_count")) < 2000
+
+
+def test_service_notifies_from_a_chroot(host):
+    settings = "User=root\nBindPaths=/run/systemd:/var/lib/store/run/systemd"
+    adopt_notifying_store(host, CHROOT_STATEMENT, settings)
+
+
+def test_service_notifies_after_the_deletion_of_the_socket_file(host):
+    adopt_notifying_store(host, 'ctypes.CDLL("libsystemd.so.0").sd_notify(0, text)')
+    host.run_shell("rm /dev/shm/tocsin-notify-*")
+    assert send_request(host, "later")
+    wait_for_status_text(host, "later")
+
+
+def test_socket_files_are_removed_at_a_stop_or_at_a_later_start(host):
+    adopt_notifying_store(host, STATEMENTS_BY_NAME["sendto"])
+    host.run_shell("touch -d yesterday /dev/shm/tocsin-notify-*; systemctl kill -s KILL store")
+    wait_until(lambda: host.run_shell("systemctl show -P NRestarts store").stdout.strip() == "1")
+    host.run_shell("systemctl start store; systemctl stop store")
+    assert "tocsin-notify" not in host.run_shell("ls /dev/shm").stdout

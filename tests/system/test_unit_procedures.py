@@ -155,6 +155,13 @@ def test_sigterm_does_not_overtake_a_stop_signal_that_the_service_awaits(host):
     assert read_state_file(host) == "parcel" * 5
 
 
+def test_stop_command_that_runs_as_root_does_not_delay_sigterm(host):
+    settings = "PermissionsStartOnly=yes\nTimeoutStopSec=4900ms\nExecStop=/bin/true"
+    adopt_store(host, "serve_clients(records.append)", settings)
+    host.run_shell("systemctl stop store")
+    assert host.run_shell("systemctl show -P Result store").stdout.strip() == "success"
+
+
 def test_second_port_serves_while_the_first_is_closed(host):
     host.write_file("/opt/control.sh", REQUEST_SCRIPT.replace("7000", "7001"))
     main_pid = adopt_store(host, TWO_PORT_SOURCE)

@@ -247,14 +247,15 @@ std::string format_unit_settings(const RunningUnit& unit) {
                                                      "on-abort"};
   if (std::atoi(unit.get_property("FileDescriptorStoreMax").c_str()) > 0 &&
       crash_restart_modes.contains(unit.get_property("Restart"))) {
-    text += "Environment=TOCSIN_RESTARTS_WITH_STORE=1\n";
+    text +=
+        fmt::format("Environment=TOCSIN_RESTARTS_WITH_STORE={}\n", unit.get_property("Restart"));
   }
   const auto is_restricted = [&](const char* name) { return unit.get_property(name).size() > 1; };
   if (is_restricted("SystemCallFilter"))
     text +=
         "SystemCallFilter=ptrace pidfd_open pidfd_getfd process_vm_readv process_vm_writev "
         "seccomp epoll_create1 epoll_ctl epoll_wait getsid rt_sigqueueinfo rt_sigtimedwait "
-        "setsid\n";
+        "setsid chmod unlink\n";
   if (is_restricted("RestrictAddressFamilies"))
     text += "RestrictAddressFamilies=AF_UNIX AF_INET AF_NETLINK\n";
   const std::string user = unit.get_property("User");

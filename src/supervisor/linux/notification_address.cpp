@@ -1,12 +1,18 @@
 #include "supervisor/linux/notification_address.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/un.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <filesystem>
+#include <fstream>
 
+#include "platform/files.h"
 #include "platform/linux/process/procfs.h"
 #include "platform/linux/process/ptrace_injection.h"
 #include "platform/linux/process/ptrace_step.h"
@@ -15,23 +21,59 @@
 namespace tocsin {
 namespace {
 
-constexpr std::string_view kPrefix = "@tocsin-notify-";
+constexpr std::string_view kPrefix = "/dev/shm/tocsin-notify-";
 constexpr std::size_t kDigitCount = 16;
 constexpr std::size_t kAddressBytes =
     offsetof(sockaddr_un, sun_path) + kPrefix.size() + kDigitCount;
 // Bounds the slowdown of a task that never uses its socket.
 constexpr std::size_t kMaxSyscallStopCount = 20'000;
 
+bool connect_to_path(int socket, const std::string& path) {
+  sockaddr_un name{.sun_family = AF_UNIX};
+  path.copy(name.sun_path, sizeof(name.sun_path) - 1);
+  return connect(socket, reinterpret_cast<sockaddr*>(&name), sizeof(name)) == 0;
+}
+
+// A killed supervisor leaves its file. A new file may belong to a bind that has not returned yet.
+void remove_stale_sockets() {
+  const FileDescriptor probe(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  const auto time_limit = std::filesystem::file_time_type::clock::now() - std::chrono::minutes(1);
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(Path(kPrefix).parent_path(), error), end;
+       entry != end; entry.increment(error)) {
+    const std::string path = entry->path();
+    if (path.starts_with(kPrefix) && std::filesystem::is_socket(entry->symlink_status(error)) &&
+        entry->last_write_time(error) < time_limit && !connect_to_path(probe.get(), path) &&
+        errno == ECONNREFUSED) {
+      unlink(path.c_str());
+    }
+  }
+}
+
+bool can_use_path(int task_id, const NotificationAddress& address) {
+  std::string label;
+  std::getline(std::ifstream(fmt::format("/proc/{}/attr/current", task_id)), label, '\0');
+  const bool is_unconfined = label.empty() || label == "kernel" || label.starts_with("unconfined");
+  std::error_code error;
+  return is_unconfined && address.file.is_valid() &&
+         std::filesystem::is_socket(fmt::format("/proc/{}/root{}", task_id, address.text), error);
+}
+
 // Connects the task's socket to the relay if the sockaddr at name_address has `address` as its
-// path.
+// path, and the task cannot use that path.
 bool connect_to_relay(int task_id, int descriptor, std::uint64_t name_address, socklen_t length,
-                      const std::string& address) {
+                      const NotificationAddress& address) {
   sockaddr_un name{};
   read_task_memory(task_id, name_address, std::min<std::size_t>(length, kAddressBytes + 1))
       .copy(reinterpret_cast<char*>(&name), kAddressBytes + 1);
-  if (name.sun_family != AF_UNIX || address.empty() || name.sun_path != address) return false;
+  if (name.sun_family != AF_UNIX || address.text.empty() || name.sun_path != address.text ||
+      can_use_path(task_id, address)) {
+    return false;
+  }
   const FileDescriptor socket =
       duplicate_task_descriptor(task_id, read_status_number(task_id, "Tgid"), descriptor);
+  if (address.file.is_valid())
+    return connect_to_path(socket.get(), fmt::format("/proc/self/fd/{}", address.file.get()));
   name.sun_path[0] = '\0';
   return connect(socket.get(), reinterpret_cast<sockaddr*>(&name), kAddressBytes) == 0;
 }
@@ -43,8 +85,18 @@ void write_name_length(int task_id, std::uint64_t header_address, socklen_t leng
 
 }  // namespace
 
-std::string generate_notification_address() {
-  return fmt::format("{}{:0{}x}", kPrefix, generate_random_uint64(), kDigitCount);
+NotificationAddress bind_notification_socket(int socket) {
+  remove_stale_sockets();
+  const std::string path = fmt::format("{}{:0{}x}", kPrefix, generate_random_uint64(), kDigitCount);
+  sockaddr_un name{.sun_family = AF_UNIX};
+  path.copy(name.sun_path, path.size());
+  if (bind(socket, reinterpret_cast<sockaddr*>(&name), kAddressBytes) == 0) {
+    chmod(path.c_str(), 0666);  // A task may change its user. The relay checks each sender.
+    return {path, FileDescriptor(open(path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC))};
+  }
+  name.sun_path[0] = '\0';
+  if (bind(socket, reinterpret_cast<sockaddr*>(&name), kAddressBytes) != 0) return {};
+  return {"@" + path.substr(1), FileDescriptor()};
 }
 
 void add_notification_rules(SeccompPolicy& policy) {
@@ -57,7 +109,8 @@ void add_notification_rules(SeccompPolicy& policy) {
   }
 }
 
-void translate_notification_address(int task_id, Registers registers, const std::string& address) {
+void translate_notification_address(int task_id, Registers registers,
+                                    const NotificationAddress& address) {
   const bool is_connect = registers.orig_rax == SYS_connect;
   const auto length = static_cast<socklen_t>(is_connect ? registers.rdx : registers.r9);
   if (!connect_to_relay(task_id, static_cast<int>(registers.rdi),
@@ -70,7 +123,7 @@ void translate_notification_address(int task_id, Registers registers, const std:
 }
 
 void NotificationSendTranslator::observe_syscall_stop(int task_id, const Registers& registers,
-                                                      const std::string& address) {
+                                                      const NotificationAddress& address) {
   const auto entry = tasks_.find(task_id);
   if (entry == tasks_.end()) return;
   TaskState& task = entry->second;

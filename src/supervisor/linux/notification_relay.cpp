@@ -18,7 +18,6 @@
 #include "platform/linux/process/process_control.h"
 #include "platform/linux/process/ptrace.h"
 #include "platform/socket_option.h"
-#include "supervisor/linux/notification_address.h"
 #include "supervisor/linux/service_manager.h"
 
 namespace tocsin {
@@ -47,13 +46,13 @@ struct Notification {
 };
 
 // A leading "@" stands for the abstract namespace.
-bool apply_address(decltype(&connect) function, int socket, std::string_view path) {
+bool connect_to_address(int socket, std::string_view path) {
   sockaddr_un address{.sun_family = AF_UNIX};
   if (path.empty() || path.size() > sizeof(address.sun_path)) return false;
   path.copy(address.sun_path, path.size());
   if (path.front() == '@') address.sun_path[0] = '\0';
-  return function(socket, reinterpret_cast<sockaddr*>(&address),
-                  offsetof(sockaddr_un, sun_path) + path.size()) == 0;
+  return connect(socket, reinterpret_cast<sockaddr*>(&address),
+                 offsetof(sockaddr_un, sun_path) + path.size()) == 0;
 }
 
 FileDescriptor open_datagram_socket() {
@@ -93,28 +92,29 @@ NotificationRelay::NotificationRelay(bool has_service_manager, MainProcessProxy&
   manager_path_ = manager_path;
   const char* const access = std::getenv("TOCSIN_NOTIFY_ACCESS");
   accepts_only_main_ = access != nullptr && std::string_view(access) == "main";
-  const std::string path = generate_notification_address();
   FileDescriptor socket = open_datagram_socket();
-  if (!set_option(socket.get(), SOL_SOCKET, SO_PASSCRED) ||
-      !apply_address(bind, socket.get(), path))
-    return;
-  path_ = path;
-  socket_ = std::move(socket);
+  if (!set_option(socket.get(), SOL_SOCKET, SO_PASSCRED)) return;
+  address_ = bind_notification_socket(socket.get());
+  if (!address_.text.empty()) socket_ = std::move(socket);
+}
+
+NotificationRelay::~NotificationRelay() {
+  if (address_.file.is_valid()) unlink(address_.text.c_str());
 }
 
 std::vector<std::string> NotificationRelay::adapt_environment(
     std::vector<std::string> environment) const {
   std::erase(environment, "TOCSIN_FORKING=1");
   std::erase(environment, "TOCSIN_NO_MAIN_PROCESS=1");
-  std::erase(environment, "TOCSIN_RESTARTS_WITH_STORE=1");
   std::erase(environment, "TOCSIN_NOTIFY_ACCESS=main");
   std::erase_if(environment, [](const std::string& entry) {
-    return entry.starts_with("TOCSIN_KILL_") || entry.starts_with("TOCSIN_PID_FILE=");
+    return entry.starts_with("TOCSIN_KILL_") || entry.starts_with("TOCSIN_PID_FILE=") ||
+           entry.starts_with("TOCSIN_RESTARTS_WITH_STORE=");
   });
   if (std::erase(environment, "TOCSIN_HIDE_NOTIFY_SOCKET=1") != 0) {
     std::erase(environment, "NOTIFY_SOCKET=" + manager_path_);
-  } else if (!path_.empty()) {
-    set_variable(environment, "NOTIFY_SOCKET=" + path_);
+  } else if (!address_.text.empty()) {
+    set_variable(environment, "NOTIFY_SOCKET=" + address_.text);
   }
   return environment;
 }
@@ -125,7 +125,7 @@ void NotificationRelay::relay_messages(bool is_restarting,
   for (int count = 0; count < kMaxBatchCount && socket_.is_valid(); ++count) {
     std::optional<Notification> notification = receive_notification(socket_.get());
     if (!notification) return;
-    // Anyone can send to an abstract socket. A task of the service may have changed its user.
+    // Anyone can send to the socket. A task of the service may have changed its user.
     // The main process may just have been reaped.
     const ucred& sender = notification->sender;
     if (sender.uid != geteuid() && !is_unreaped_task(sender.pid) && !is_main_process(sender.pid))
@@ -155,8 +155,11 @@ void NotificationRelay::relay_messages(bool is_restarting,
   }
 }
 
-bool NotificationRelay::needs_unit_restart() const {
-  return has_changed_store_ && std::getenv("TOCSIN_RESTARTS_WITH_STORE") != nullptr;
+bool NotificationRelay::needs_unit_restart(int exit_status, int signal_number) const {
+  const char* const value = std::getenv("TOCSIN_RESTARTS_WITH_STORE");
+  if (!has_changed_store_ || value == nullptr) return false;
+  const std::string_view mode = value;
+  return signal_number != 0 || (exit_status != 0 && (mode == "always" || mode == "on-failure"));
 }
 
 void NotificationRelay::notify_readiness() const {
@@ -176,7 +179,7 @@ void NotificationRelay::extend_start_timeout() {
   const auto extension = std::chrono::duration_cast<std::chrono::microseconds>(
       std::clamp(kExtensionFactor * (time - *first_extension_time_), kMinExtension, kMaxExtension));
   if (!extension_socket_.is_valid()) extension_socket_ = open_datagram_socket();
-  if (!apply_address(connect, extension_socket_.get(), manager_path_)) return;
+  if (!connect_to_address(extension_socket_.get(), manager_path_)) return;
   const std::string text = fmt::format("EXTEND_TIMEOUT_USEC={}", extension.count());
   proxy_.send_datagram(extension_socket_.get(), text, {});
 }
@@ -201,7 +204,7 @@ Duration NotificationRelay::reset_watchdog() {
 void NotificationRelay::send_message(const std::string& text,
                                      const std::vector<FileDescriptor>& descriptors) const {
   const FileDescriptor socket = open_datagram_socket();
-  if (!apply_address(connect, socket.get(), manager_path_)) return;
+  if (!connect_to_address(socket.get(), manager_path_)) return;
   std::vector<int> numbers;
   std::ranges::transform(descriptors, std::back_inserter(numbers), &FileDescriptor::get);
   pollfd writable{socket.get(), POLLOUT, 0};

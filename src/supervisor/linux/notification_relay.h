@@ -8,6 +8,7 @@
 #include "common/time.h"
 #include "platform/file_descriptor.h"
 #include "supervisor/linux/main_process_proxy.h"
+#include "supervisor/linux/notification_address.h"
 
 namespace tocsin {
 
@@ -18,6 +19,7 @@ class NotificationRelay {
  public:
   // `proxy` must outlive this object.
   NotificationRelay(bool has_service_manager, MainProcessProxy& proxy);
+  ~NotificationRelay();
 
   // Gives the service the relay's socket in place of the manager's. With
   // TOCSIN_HIDE_NOTIFY_SOCKET=1 it gets neither: the unit has Type=notify only for the supervisor.
@@ -31,8 +33,8 @@ class NotificationRelay {
   void relay_messages(bool is_restarting, const std::function<bool(int)>& is_main_process,
                       const std::function<bool(int)>& is_private_listener);
   // True if the service has changed the manager's descriptor store, and
-  // TOCSIN_RESTARTS_WITH_STORE=1 states that the manager restarts it with that store after a crash.
-  [[nodiscard]] bool needs_unit_restart() const;
+  // the Restart= mode in TOCSIN_RESTARTS_WITH_STORE covers a crash that ends in this way.
+  [[nodiscard]] bool needs_unit_restart(int exit_status, int signal_number) const;
   // Does nothing after the service has sent MAINPID=, unless TOCSIN_FORKING=1 states Type=forking.
   void notify_readiness() const;
   // While this is called repeatedly, neither the unit's start nor its watchdog times out.
@@ -44,7 +46,7 @@ class NotificationRelay {
   // True once the manager has been told STOPPING=1, after which it expects the unit to end.
   [[nodiscard]] bool has_announced_stop() const { return has_announced_stop_; }
   [[nodiscard]] int get_announced_main_id() const { return announced_main_id_; }
-  [[nodiscard]] const std::string& get_address() const { return path_; }
+  [[nodiscard]] const NotificationAddress& get_address() const { return address_; }
   [[nodiscard]] int get_descriptor() const { return socket_.get(); }
 
  private:
@@ -52,7 +54,7 @@ class NotificationRelay {
 
   MainProcessProxy& proxy_;
   std::string manager_path_;
-  std::string path_;  // Empty if the service uses manager_path_.
+  NotificationAddress address_;  // Empty if the service uses manager_path_.
   FileDescriptor socket_;
   bool accepts_only_main_ = false;
   int announced_main_id_ = 0;  // From the latest accepted "MAINPID=...".

@@ -17,6 +17,7 @@
 #include "sandbox/linux/confinement/descriptor_message.h"
 #include "sandbox/linux/confinement/replica_root.h"
 #include "supervisor/linux/authentication.h"
+#include "supervisor/linux/build_identity.h"
 #include "supervisor/linux/instance_lock.h"
 #include "supervisor/linux/path_aliases.h"
 #include "supervisor/linux/protocol.h"
@@ -100,8 +101,14 @@ class Client final : public ServiceMonitor {
   }
 
   bool restart_service(bool is_forced) override {
-    return channel_.is_open() && !has_released_supervisor() &&
-           send_agent_request(channel_.native_handle(), RestartRequest{is_forced});
+    if (!channel_.is_open() || has_released_supervisor() ||
+        !send_agent_request(channel_.native_handle(), RestartRequest{is_forced})) {
+      return false;
+    }
+    if (!is_forced) return true;
+    has_forced_restart_ = true;
+    for (const auto& client : released_clients_) client->kill_released_processes();
+    return true;
   }
 
   void set_execution_filters(const ExecutionFilterSet& filters) override {
@@ -230,12 +237,20 @@ class Client final : public ServiceMonitor {
     (*entry)->filter_update_ = filter_update_;
     (*entry)->open_channel(std::move(socket));
     (*entry)->start_confirmation_timer();
+    if (has_forced_restart_) (*entry)->kill_released_processes();  // It was reconnecting then.
+  }
+
+  void kill_released_processes() {
+    if (!send_agent_request(channel_.native_handle(), RestartRequest{/*is_forced=*/true}))
+      shutdown(channel_.native_handle(), SHUT_RDWR);
   }
 
   void refuse_other_builds() {
     for (const auto& client : released_clients_) {
-      if (build_id_ && client->build_id_ && client->build_id_ != build_id_)
+      if (build_id_ && client->build_id_ && client->build_id_ != build_id_ &&
+          !is_same_installation(client->replica_spec_, replica_spec_)) {
         client->refuse_supervisor("the service runs another build");
+      }
     }
   }
 
@@ -350,9 +365,10 @@ class Client final : public ServiceMonitor {
     if (auto* service = std::get_if<RunningService>(&*event)) {
       stop_reason_.clear();
       build_id_ = service->build_id;
-      refuse_other_builds();
       service->replica_spec =
           remove_private_directories(service->replica_spec, settings_.private_paths);
+      if (settings_.command.empty()) replica_spec_ = service->replica_spec;
+      refuse_other_builds();
       if (!std::exchange(accepts_filter_updates_, service->accepts_filter_updates).has_value())
         send_filter_update();
     }
@@ -368,6 +384,7 @@ class Client final : public ServiceMonitor {
 
   void handle_loss(const Error& error) {
     release_supervisor();
+    has_forced_restart_ = false;
     accepts_filter_updates_.reset();
     has_sent_filters_ = false;
     filter_report_.reset();
@@ -419,6 +436,8 @@ class Client final : public ServiceMonitor {
   int proxy_id_ = 0;         // A supervisor that has outlived its proxy yields to the next one.
   std::string stop_reason_;  // `tocsin exec` exits just after it has reported one.
   std::optional<BuildId> build_id_;  // The latest that a supervisor has reported on channel_.
+  OpaqueReplicaSpec replica_spec_;   // Of build_id_, under `tocsin exec`.
+  bool has_forced_restart_ = false;  // Since the supervisor on channel_ connected.
   std::list<std::unique_ptr<Client>> released_clients_;
   mutable std::map<BugId, std::string> merged_failures_;  // With those of released_clients_.
   bool has_successor_ = false;  // This object is an element of another's released_clients_.

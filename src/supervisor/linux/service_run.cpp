@@ -452,7 +452,7 @@ void ServiceRun::handle_seccomp_stop(int task_id, const Registers& registers) {
   } else if (registers.orig_rax == SYS_socket) {
     notification_translator_.follow_task(task_id);
   } else if (registers.orig_rax == SYS_connect || registers.orig_rax == SYS_sendto) {
-    translate_notification_address(task_id, registers, notification_address_);
+    translate_notification_address(task_id, registers, *notification_address_);
   } else if (is_message_syscall(registers)) {
     has_peeked_ =
         has_peeked_ || (is_peek(registers) && is_input_syscall(task_id, registers, port_));
@@ -512,7 +512,7 @@ void ServiceRun::handle_bind_or_listen(int task_id, const Registers& registers) 
 void ServiceRun::handle_syscall_stop(int task_id, const Registers& registers) {
   crash_monitor_.observe_syscall_stop(task_id, registers);
   processes_.observe_syscall_stop(task_id, registers);
-  notification_translator_.observe_syscall_stop(task_id, registers, notification_address_);
+  notification_translator_.observe_syscall_stop(task_id, registers, *notification_address_);
   if (packet_info_) packet_info_->observe_syscall_stop(task_id, registers);
   if (!is_tracing_syscalls()) return;
   ++syscall_stop_count_;

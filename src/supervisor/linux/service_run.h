@@ -64,7 +64,10 @@ class ServiceRun {
   void set_filters(const FilterUpdate& update) { filters_.set_filters(update); }
   // For a service that was launched with translates_packet_info.
   void translate_packet_info() { packet_info_.emplace(port_); }
-  void set_notification_address(std::string address) { notification_address_ = std::move(address); }
+  // Call it before process_events. `address` must outlive this object.
+  void set_notification_address(const NotificationAddress& address) {
+    notification_address_ = &address;
+  }
   // For a restart: the run is not ready before it has as many sockets again, or kMaxReadyDelay
   // passes. Clients of a socket that is still missing then wait for it, up to startup_timeout.
   void expect_sockets(const SocketCounts& counts);
@@ -152,7 +155,7 @@ class ServiceRun {
   TransferKeeper transfer_keeper_;
   SteeringPrograms steering_programs_;
   std::optional<PacketInfoTranslator> packet_info_;
-  std::string notification_address_;
+  const NotificationAddress* notification_address_ = nullptr;
   NotificationSendTranslator notification_translator_;
   LiveFilters filters_{task_ids_, report_event_};
 

@@ -1,10 +1,13 @@
 #include "supervisor/linux/signal_barrier.h"
 
+#include <unistd.h>
+
 #include <csignal>
 #include <cstdlib>
 
 #include "platform/clock.h"
 #include "platform/linux/process/process_control.h"
+#include "platform/linux/process/procfs.h"
 
 namespace tocsin {
 namespace {
@@ -24,7 +27,11 @@ void wait_for_forwarded_signals() {
   sigemptyset(&signals);
   sigaddset(&signals, kBarrierSignal);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  if (main_id <= 0 || sigqueue(main_id, kBarrierSignal, {.sival_int = kRequestValue}) != 0) return;
+  if (main_id <= 0) return;
+  // With PermissionsStartOnly=yes this command runs as root, which the supervisor may not signal.
+  const auto user_id = read_status_number(main_id, "Uid");
+  if (getuid() == 0 && user_id > 0 && setuid(static_cast<uid_t>(user_id)) != 0) return;
+  if (sigqueue(main_id, kBarrierSignal, {.sival_int = kRequestValue}) != 0) return;
   const TimePoint deadline = get_current_time() + kBarrierTimeout;
   while (kill(main_id, 0) == 0 && get_current_time() < deadline) {
     if (sigtimedwait(&signals, nullptr, &kPollInterval) > 0) return;

@@ -77,7 +77,8 @@ class Supervisor {
       }
       poll_descriptors(entries, std::min({link_.get_poll_timeout(), get_service_timeout(),
                                           orphans_.get_poll_timeout(), signals_.get_poll_timeout(),
-                                          notification_timeout, publish_stop_command_sockets()}));
+                                          notification_timeout, publish_stop_command_sockets(),
+                                          expire_listener_lock()}));
       orphans_.close_expired_connections();
       if (entries[3].revents != 0) proxy_.receive_messages();
       if (entries[1].revents != 0 || proxy_.has_signal()) signals_.receive_signals();
@@ -132,6 +133,17 @@ class Supervisor {
     listener_lock_deadline_.reset();
     listener_lock_.acquire();
     return true;
+  }
+
+  // A job that never closes an inherited listener must not delay each later run. Returns the time
+  // until the next call.
+  [[nodiscard]] Duration expire_listener_lock() {
+    if (!listener_lock_expiry_time_) return Duration::max();
+    const Duration timeout = *listener_lock_expiry_time_ - get_current_time();
+    if (timeout > Duration::zero()) return timeout;
+    listener_lock_expiry_time_.reset();
+    listener_lock_.release();
+    return Duration::max();
   }
 
   // systemd's timers run on while the service cannot start, and while it stops or restarts inside
@@ -264,7 +276,9 @@ class Supervisor {
     kill_time_.reset();
     link_.mark_released();
     port_reservations_ = {};
-    if (run_) run_->get_processes().release_processes();
+    if (!run_) return;
+    listener_lock_expiry_time_ = get_current_time() + settings_->stop_timeout;
+    run_->get_processes().release_processes();
   }
 
   // SIGKILL for $MAINPID is meant for the main process alone.
@@ -447,7 +461,8 @@ class Supervisor {
     // The service manager expects the unit to end after its own signal, such as a watchdog's.
     const bool was_signalled = std::exchange(forwarded_signals_, {}).contains(end.signal_number);
     is_stopping_ |= notifications_.has_announced_stop();
-    const bool needs_unit_restart = end.signal_number != 0 && notifications_.needs_unit_restart();
+    const bool needs_unit_restart =
+        notifications_.needs_unit_restart(end.exit_status, end.signal_number);
     if (!is_spawned() && (is_stopping_ || was_signalled || needs_unit_restart || !end.was_ready ||
                           !end.has_crashed)) {
       if (end.exit_status != 0) print_diagnostic("tocsin exec: " + end.reason);
@@ -526,7 +541,7 @@ class Supervisor {
     launch.invocation.environment = notifications_.adapt_environment(launch.invocation.environment);
     const bool can_notify =
         std::ranges::count(launch.invocation.environment,
-                           "NOTIFY_SOCKET=" + notifications_.get_address()) != 0;
+                           "NOTIFY_SOCKET=" + notifications_.get_address().text) != 0;
     if (is_isolated_) {
       launch.isolation = {settings.private_paths, settings.private_links,
                           list_agent_directories(settings.private_paths, settings.private_links,
@@ -583,6 +598,7 @@ class Supervisor {
   ListenerLock listener_lock_;
   std::optional<TimePoint> listener_lock_deadline_;  // Set while the first launch waits for it.
   TimePoint listener_lock_poll_time_;
+  std::optional<TimePoint> listener_lock_expiry_time_;
 
   OrphanedConnections orphans_;
   std::optional<ServiceRun> run_;
