@@ -16,6 +16,7 @@
 #include "platform/linux/process/watchpoints.h"
 #include "platform/local_socket.h"
 #include "sandbox/linux/confinement/sandbox_launcher.h"
+#include "sandbox/linux/replay/timer_descriptors.h"
 
 namespace tocsin {
 namespace {
@@ -220,6 +221,7 @@ Result<> Sandbox::advance_startup() {
   // Without a timer, no later listener can open.
   if (waits && (waits->empty() || has_private_socket())) {
     replica_.waits = std::move(*waits);
+    replica_.timers = TimerDescriptorScanner().scan_timers(tasks_.get_process_ids()).waits;
     state_ = State::Freezing;
     for (const auto& [task_id, task] : tasks_.get_tasks()) {
       interrupt_task(task_id);

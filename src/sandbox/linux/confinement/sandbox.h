@@ -102,6 +102,8 @@ class Sandbox {
     return replica_.port->get_endpoint();
   }
   [[nodiscard]] const std::vector<TimedWait>& get_initial_waits() const { return replica_.waits; }
+  // The timerfds that were armed before any input.
+  [[nodiscard]] const std::vector<TimedWait>& get_initial_timers() const { return replica_.timers; }
   [[nodiscard]] std::set<int> take_frozen_tasks() { return std::exchange(replica_.frozen_ids, {}); }
   [[nodiscard]] bool has_signal_descriptor() const { return replica_.has_signal_descriptor; }
   // Scans the service and its back-end stubs.
@@ -127,6 +129,7 @@ class Sandbox {
     std::set<std::uint64_t> received_queue_inodes;  // The queues given to mq_timedreceive.
     QueueBacklog queue_backlog;
     std::unique_ptr<Checkpoint> checkpoint;
+    std::vector<TimedWait> timers;
     BlockedTaskScanner scanner;
   };
 

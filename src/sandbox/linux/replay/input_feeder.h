@@ -27,6 +27,8 @@ class InputFeeder {
   // Continues the current step and collects replies. Returns true if any data moved.
   bool transfer_data();
 
+  [[nodiscard]] bool awaits_final_reply() const { return !is_step_answered_ && !has_next_step(); }
+
   struct DeliveryState {
     InputProgress progress = InputProgress::Unanswered;
     std::uint64_t unread_bytes = 0;  // On all connections.

@@ -8,6 +8,7 @@
 #include "platform/linux/process/ptrace_step.h"
 #include "sandbox/linux/corruption/write_watcher.h"
 #include "sandbox/linux/replay/assumed_program.h"
+#include "sandbox/linux/replay/final_timer_wait.h"
 #include "sandbox/linux/replay/input_feeder.h"
 #include "sandbox/linux/replay/violation_monitor.h"
 #include "sandbox/linux/replay/virtual_clock.h"
@@ -261,6 +262,9 @@ class Replay final : public InputSource {
     std::erase_if(*waits, is_long_sleep);
     is_sleeping_ = !idle_policy_.is_idle(*waits, delivery->progress, scan_time);
     if (is_sleeping_ || sandbox_.unblock_queue_senders()) return false;
+    is_sleeping_ = feeder_.awaits_final_reply() &&
+                   final_wait_.is_pending(*waits, call.task_id, used_sleep_time_);
+    if (is_sleeping_) return false;
     if (options_.conditions.ends_long_sleeps) return !interrupt_sleeps(long_sleeps);
     has_skipped_sleep_ |= !long_sleeps.empty();
     return true;
@@ -345,6 +349,7 @@ class Replay final : public InputSource {
           {ReplayEnd::LimitExceeded, fmt::format("cpu_limit={}ms", to_milliseconds(cpu_limit))}};
     }
     if (options_.limits_sleep && is_sleeping_ &&
+        idle_policy_.get_next_deadline() != TimePoint::max() &&
         idle_policy_.get_next_deadline() - current_time >
             timeout - used_cpu_time_ - used_sleep_time_) {
       return {{ReplayEnd::LimitExceeded,
@@ -403,6 +408,7 @@ class Replay final : public InputSource {
   Checkpoint* const checkpoint_ = sandbox_.get_checkpoint();
   InputFeeder feeder_;
   IdlePolicy idle_policy_;
+  FinalTimerWait final_wait_{sandbox_};
   ViolationMonitor monitor_;
   HelperRunner& helpers_ = monitor_.get_helpers();
   std::optional<ReplayOutcome> outcome_;
