@@ -1,11 +1,10 @@
-# Replicas could not call `memfd_create`
+# Open: replicas cannot call `memfd_create`
 
 - **Found by:** a model tester at b78bf57, as a lead.
-- **Symptom:** A true alert was refuted if the service needs such a file before it reaches the bug.
-- **Cause:** The policy omitted the call, because no limit counts a memfd's pages.
-- **Fix:** The call opens an `O_TMPFILE` in the bounded scratch space. A start gets one only after a start without has
-  failed, so that a runtime with a large heap keeps its fallback. An earlier budget of three files (69a9e2f5) was undone:
-  it failed each later request in the screening replica, and so let variants pass.
-- **Open:** The call still fails with sealing or huge pages, in a chroot without `/dev/shm`, and from code outside the C
-  library, such as Go's.
-- **Test:** `tests/system/test_memory_files.py`.
+- **Symptom:** A true alert is refuted if the service needs such a file before it reaches the bug.
+- **Cause:** The policy omits the call, because no limit counts a memfd's pages.
+- **Fix:** 69a9e2f5 allowed three files, and was undone. Another model tester showed that a service with a fallback then
+  passes its probe, fails each later request in the screening replica, and so lets variants pass. A closed file cannot
+  be subtracted, because a mapping or a socket may still hold it. Substituting an `O_TMPFILE` in the bounded scratch
+  space is untried; it has no seals.
+- **Test:** `test_overflow_behind_a_memory_file_is_proved` is an expected failure.

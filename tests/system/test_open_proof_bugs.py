@@ -67,3 +67,9 @@ def test_replica_gets_no_public_data_argument(create_cluster, tmp_path):
     add_canary_service(host, arguments=[path], replica={"probe_request": f"read {path}"})
     cluster.start()
     assert SECRET not in host.query("service", "test", "canary")["reply"]
+
+
+def test_overflow_behind_a_memory_file_is_proved(start_toy):
+    flags = "-DCONDITION=create_memory_file() -DACTION=copy_label(line)"
+    (host,) = start_toy("program_runner.c", flags)
+    assert "verified" in submit_alert(host, b"A" * 120, BUFFER_OVERFLOW)

@@ -283,19 +283,10 @@ void Sandbox::handle_startup_event(const TaskEvent& event) {
 void Sandbox::observe_syscall(int task_id, const Registers& registers) {
   replica_.has_signal_descriptor |=
       registers.orig_rax == SYS_signalfd || registers.orig_rax == SYS_signalfd4;
-  if (registers.orig_rax == SYS_memfd_create) emulate_memory_file(task_id, registers);
   observe_queue_syscall(task_id, registers);
   emulate_file_syscall(task_id, registers);
   if (context_.spec.user_id == 0)
     emulate_credential_syscall(task_id, registers, tasks_.get_credentials(task_id));
-}
-
-// A runtime may keep its heap in a memory file that exceeds the scratch space, so a start uses the
-// service's own fallback if it has one.
-void Sandbox::emulate_memory_file(int task_id, const Registers& registers) {
-  const bool is_starting = state_ == State::Starting || state_ == State::Freezing;
-  if ((is_starting && !context_.needs_memory_files) || !substitute_memory_file(task_id, registers))
-    skip_syscall(task_id, registers, -ENOSYS);
 }
 
 // A queue that no other task can read has its reader outside the service. Once it is full, messages
@@ -371,7 +362,6 @@ Result<> Sandbox::check_startup() {
 
 Error Sandbox::describe_startup_failure(const std::string& reason) const {
   context_.has_start_failed = true;
-  context_.needs_memory_files |= tasks_.get_tasks().empty();
   std::string message = fmt::format("the replica of program={} {}", context_.spec.program, reason);
   const std::uint64_t output_bytes =
       read_file_metadata(replica_.descriptors.output.get()).size_bytes;

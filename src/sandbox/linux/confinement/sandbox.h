@@ -29,8 +29,7 @@ struct SandboxContext {
 
   std::uint64_t event_generation = 0;  // Changes whenever there may be a new task event.
   bool has_restored_replica = false;
-  bool has_start_failed = false;    // The next start then records why.
-  bool needs_memory_files = false;  // A start without them has failed.
+  bool has_start_failed = false;  // The next start then records why.
   CheckpointFilters checkpoint_filters{};
   // The checkpoints in a row that could not be made, or were never restored.
   std::size_t checkpoint_failure_count = 0;
@@ -139,7 +138,6 @@ class Sandbox {
   [[nodiscard]] Result<> advance_startup();
   void handle_startup_event(const TaskEvent& event);
   void observe_startup_syscall(int task_id);
-  void emulate_memory_file(int task_id, const Registers& registers);
   void observe_queue_syscall(int task_id, const Registers& registers);
   [[nodiscard]] Result<> check_startup();
   [[nodiscard]] Error describe_startup_failure(const std::string& reason) const;

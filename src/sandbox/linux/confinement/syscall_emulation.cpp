@@ -1,8 +1,6 @@
 #include "sandbox/linux/confinement/syscall_emulation.h"
 
-#include <fcntl.h>
 #include <linux/capability.h>
-#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 
@@ -11,7 +9,6 @@
 #include "platform/linux/io/open_file.h"
 #include "platform/linux/process/procfs.h"
 #include "platform/linux/process/ptrace_step.h"
-#include "sandbox/linux/binary/module_map.h"
 
 namespace tocsin {
 namespace {
@@ -188,26 +185,6 @@ void emulate_file_syscall(int task_id, Registers registers) {
     registers.rdi = 0;
     write_registers(task_id, registers);
   }
-}
-
-bool substitute_memory_file(int task_id, Registers registers) {
-  constexpr std::uint64_t kRedZoneBytes = 128;
-  const std::string directory = "/dev/shm";
-  const auto flags = static_cast<unsigned>(registers.rsi);
-  const std::uint64_t path_address = registers.rsp - kRedZoneBytes - directory.size() - 1;
-  // The file can have no seals, a chroot may lack the directory, and code with an inline syscall
-  // instruction relies on its argument registers.
-  if ((flags & ~MFD_CLOEXEC) != 0 ||
-      !is_on_writable_mount(fmt::format("/proc/{}/root{}", task_id, directory)) ||
-      !ModuleMap(task_id).is_runtime_library(registers.rip) ||
-      !write_task_memory(task_id, path_address, directory + '\0'))
-    return false;
-  registers.orig_rax = SYS_open;
-  registers.rdi = path_address;
-  registers.rsi = O_TMPFILE | O_EXCL | O_RDWR | (flags != 0 ? O_CLOEXEC : 0);
-  registers.rdx = 0777;
-  write_registers(task_id, registers);
-  return true;
 }
 
 }  // namespace tocsin

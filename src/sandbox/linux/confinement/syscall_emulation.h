@@ -35,9 +35,4 @@ void emulate_credential_syscall(int task_id, const Registers& registers,
 // - An inotify descriptor never becomes readable: it could observe the host's use of shared files.
 void emulate_file_syscall(int task_id, Registers registers);
 
-// At the Seccomp stop of memfd_create, whose pages no limit would count: makes it open an unnamed
-// file in the scratch space instead. Returns false, and changes no register, if such a file cannot
-// stand in for this one. The caller must then skip the syscall.
-[[nodiscard]] bool substitute_memory_file(int task_id, Registers registers);
-
 }  // namespace tocsin

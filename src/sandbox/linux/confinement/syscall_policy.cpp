@@ -34,9 +34,9 @@ constexpr std::initializer_list<int> kCredentialQuerySyscalls = {
 
 // The replay observes these, and readiness follows from bind and listen.
 constexpr std::initializer_list<int> kObservedSyscalls = {
-    SYS_execve,       SYS_execveat,        SYS_bind,         SYS_listen,        SYS_signalfd,
-    SYS_signalfd4,    SYS_shmget,          SYS_inotify_init, SYS_inotify_init1, SYS_mq_open,
-    SYS_mq_timedsend, SYS_mq_timedreceive, SYS_memfd_create};
+    SYS_execve,        SYS_execveat,  SYS_bind,         SYS_listen,
+    SYS_signalfd,      SYS_signalfd4, SYS_shmget,       SYS_inotify_init,
+    SYS_inotify_init1, SYS_mq_open,   SYS_mq_timedsend, SYS_mq_timedreceive};
 
 // Each syscall that sends or arranges a signal, and the index of its signal argument.
 constexpr auto kSignalSyscalls = std::to_array<std::pair<int, unsigned>>(
@@ -253,7 +253,7 @@ Result<SeccompProgram> compile_pool_owner_policy() {
   // Completing a sandbox whose root is built.
   policy.add_rule(kAllowSyscall, SYS_unshare,
                   {{0, Condition::Equal, CLONE_NEWUSER | CLONE_NEWNET | CLONE_NEWIPC}});
-  policy.add_rule(kAllowSyscall, SYS_personality);
+  policy.add_rules(kAllowSyscall, {SYS_personality, SYS_memfd_create});
   policy.add_rule(kAllowSyscall, SYS_socket,
                   {{0, Condition::Equal, AF_NETLINK}, {2, Condition::Equal, NETLINK_SOCK_DIAG}});
   // PAGEMAP_SCAN.

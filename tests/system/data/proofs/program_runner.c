@@ -4,6 +4,7 @@
 #include <glob.h>
 #include <pthread.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <time.h>
 
 #include "../checks/serial_main.h"
@@ -142,6 +143,8 @@ static int start_timer_thread(void) {
   pthread_t thread;
   return pthread_create(&thread, NULL, expire_session, NULL) == 0;
 }
+
+static int create_memory_file(void) { return syscall(SYS_memfd_create, "spool", 0) >= 0; }
 
 static int send_reply(int connection) { return dprintf(connection, "OK\n"); }
 
