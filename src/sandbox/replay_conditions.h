@@ -32,7 +32,7 @@ struct ReplayConditions {
   // periodic, and is skipped without ReplayOutcome::has_skipped_sleep.
   bool ends_long_sleeps = false;
   // With ends_long_sleeps: each such sleep advances the clocks of its process by its duration,
-  // doubled at each recurrence.
+  // doubled at each recurrence until the sum exceeds a day.
   bool advances_clocks = false;
   // The client's address is kRemoteClientAddress instead of 127.0.0.1.
   bool is_client_remote = false;

@@ -4,6 +4,7 @@
 
 #include "binding/replica_login.h"
 #include "binding/reply_comparison.h"
+#include "verifier/challenger.h"
 #include "verifier/divergence.h"
 #include "verifier/minimiser.h"
 #include "verifier/session_input.h"
@@ -19,7 +20,9 @@ bool shows_nothing(const ReplayOutcome& outcome) {
 
 }  // namespace
 
-Result<ReplayOutcome> Replayer::replay_script(const ReplayScript& script, const RunProbes& probes) {
+Result<ReplayOutcome> Replayer::replay_script(const ReplayScript& script, RunProbes probes) {
+  if (advances_clocks_)
+    probes.conditions.ends_long_sleeps = probes.conditions.advances_clocks = true;
   const ReplayBudget& budget = kReplayBudgets.at(settings_.budget_level);
   const Duration max_cpu_limit = backend_.get_settings().limits.replay_cpu_limit;
   // A watch follows a run that showed damage, and each of its hits costs a stop. So does each
@@ -82,7 +85,21 @@ Result<bool> Replayer::may_sleep_hide_violation(const Observation& observation) 
       advanced, replay_script(observation.script,
                               {.inspects_heap = true,
                                .conditions = {.ends_long_sleeps = true, .advances_clocks = true}}));
-  return !advanced.damaged_slots.empty() || has_new_candidate(advanced);
+  if (!advanced.damaged_slots.empty()) return true;
+  if (!has_new_candidate(advanced)) return false;
+  return challenge_advanced_run({observation.script, observation.input, std::move(advanced)});
+}
+
+// The clock also starts the service's own jobs, whose names the input may contain by coincidence.
+Result<bool> Replayer::challenge_advanced_run(Observation observation) {
+  observation.candidates =
+      find_native_candidates(observation.outcome, observation.input, call_policy_);
+  if (observation.candidates.front().bug.type != ViolationType::FunctionArgument) return true;
+  advances_clocks_ = true;
+  const auto proof = challenge_candidates(*this, observation, {}, kMaxChallengeRunCount);
+  advances_clocks_ = false;
+  TOCSIN_RETURN_IF_ERROR(proof);
+  return proof->has_value();
 }
 
 Result<Observation> Replayer::observe_script(const ReplayScript& script, bool inspects_heap) {

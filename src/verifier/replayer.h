@@ -64,7 +64,7 @@ class Replayer {
   [[nodiscard]] ReplayStatistics take_statistics() { return std::exchange(statistics_, {}); }
 
   [[nodiscard]] Result<ReplayOutcome> replay_script(const ReplayScript& script,
-                                                    const RunProbes& probes = {});
+                                                    RunProbes probes = {});
   [[nodiscard]] Result<Observation> observe_script(const ReplayScript& script, bool inspects_heap);
 
   // Traces the observed input. Returns false, and changes nothing, if it cannot be traced. Input
@@ -84,6 +84,7 @@ class Replayer {
   }
   [[nodiscard]] Result<Observation> observe_with_bindings(const ReplayScript& script,
                                                           bool inspects_heap);
+  [[nodiscard]] Result<bool> challenge_advanced_run(Observation observation);
   [[nodiscard]] Result<Trace> trace_input(const Observation& observation, bool tracks_input);
   [[nodiscard]] tl::unexpected<Error> report_exceeded_budget(const std::string& detail);
 
@@ -92,6 +93,7 @@ class Replayer {
   ReplaySettings settings_;
   ReplayStatistics statistics_;
   bool runs_helpers_ = false;
+  bool advances_clocks_ = false;  // Applies ReplayConditions::advances_clocks to every run.
 };
 
 }  // namespace tocsin

@@ -8,6 +8,7 @@ from harness.cluster import wait_until
 from tests.system.test_check_accuracy import raise_alert, run_session, send_trigger
 from tests.system.test_proofs import TRIGGERS, submit_alert
 from tests.system.test_proofs import data_path, start_hosts, start_toy  # noqa: F401
+from tests.system.test_screening import get_guard_status
 
 # flake8: noqa: F811
 
@@ -62,3 +63,21 @@ def test_check_does_not_wait_for_a_periodic_thread(start_toy):
     assert "verified" in submit_alert(origin, b"REPORT " + TRIGGERS["print_label"])
     (event,) = wait_until(lambda: receiver.read_events("alert_verified"))
     assert event["check_ms"] < 3000
+
+
+def test_request_that_contains_the_name_of_an_hourly_job_is_no_violation(start_toy):
+    (host,) = start_toy("hourly_job.c")
+    assert "refuted" in submit_alert(host, b"update 1")
+    raise_alert(host, TRIGGERS["print_label"])
+    assert run_session(host.port, b"update 2") == [b"OK"]
+
+
+@pytest.mark.parametrize("flags", ["", "-DCATCHES_UP"])
+def test_screening_passes_a_request_that_starts_an_hourly_job(start_toy, flags):
+    host, *peers = start_toy("hourly_job.c", flags, host_count=3, gate_policy="screen")
+    for peer in peers:
+        peer.stop(signal.SIGTERM)
+    host.wait_for_status(lambda status: status["services"][0]["gate"] == "screening")
+    for index in range(4):
+        assert run_session(host.port, b"update %d" % index) == [b"OK"]
+    assert get_guard_status(host)["inconclusive_count"] == 0

@@ -28,8 +28,15 @@ constexpr Duration kMemoryCheckCpuInterval = std::chrono::milliseconds(1);
 constexpr Duration kMinTracedScanInterval = std::chrono::microseconds(150);
 // See ReplayConditions::ends_long_sleeps.
 constexpr std::size_t kMaxWakeCount = 16;
-// Keeps a duration that is doubled at each of those from overflowing.
-constexpr Duration kMaxClockStep = std::chrono::hours(24);
+
+// The steps double until their sum reaches a daily job. A longer advance would make a service that
+// catches up on each missed interval exceed its CPU limit.
+Duration compute_clock_step(Duration timeout, std::size_t wake_count) {
+  constexpr Duration kMaxAdvance = std::chrono::hours(25);
+  const Duration first_step = std::min(timeout, kMaxAdvance);
+  const Duration doubled_step = first_step * (1 << wake_count);
+  return std::max(first_step, std::min(doubled_step, kMaxAdvance - (doubled_step - first_step)));
+}
 
 class Replay final : public InputSource {
  public:
@@ -276,7 +283,7 @@ class Replay final : public InputSource {
       const int task_id = sleep.key.first;
       std::size_t& wake_count = wake_counts_[sleep.key];
       if (wake_count == kMaxWakeCount || clock_steps_.contains(task_id)) continue;
-      clock_steps_[task_id] = std::min(sleep.timeout, kMaxClockStep) * (1 << wake_count++);
+      clock_steps_[task_id] = compute_clock_step(sleep.timeout, wake_count++);
       interrupt_task(task_id);
     }
     return !clock_steps_.empty();
