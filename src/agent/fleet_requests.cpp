@@ -40,7 +40,7 @@ std::vector<fleet_wire::BugReport> list_bug_reports(const Agent& agent) {
       if (bug == bugs.end()) bug = bugs.emplace(bug);
       const std::uint64_t time = std::max<std::int64_t>(record.first_seen_unix_ms * 1000, 1);
       if (bug->save_time() == 0) bug->set_save_time(time);
-      if (bug->proof_time() != 0) continue;
+      if (!bug->type().empty()) continue;
       bug->set_service(name);
       bug->set_filter_id(Bytes(bug_id.as_bytes()));
       bug->set_proof_time(time);

@@ -107,6 +107,13 @@ void IncidentHistory::add_event(const nlohmann::json& event) {
   }
   if (name == "filter_retired" || name == "filter_restored" || name == "filter_saved")
     bug.set_is_retired(name == "filter_retired");
+  // A crash of the agent may have lost the earlier events, whose times are at most this one's.
+  if (name == "filter_retired") {
+    if (bug.alert_id().empty())
+      bug.set_alert_id(decode_hex(event.value("alert_id", "")).value_or(""));
+    if (bug.proof_time() == 0) bug.set_proof_time(time);
+    if (bug.save_time() == 0) bug.set_save_time(time);
+  }
   if (name == "filter_saved" && bug.save_time() == 0) bug.set_save_time(time);
   // The guard's event also counts the input from which screening raised an alert, and in observe
   // mode the input that reached a known bug.

@@ -109,6 +109,20 @@ def test_report_follows_builds_that_ran_before(create_cluster):
     assert_reported_state(cluster, "patched")
 
 
+def test_report_follows_builds_after_a_loss_of_the_incident_history(create_cluster):
+    _, host = cluster = start_updatable_host(create_cluster)
+    host.stop(signal.SIGTERM)
+    (host.data_directory / "incidents").unlink()
+    start_agent(cluster)
+    for name, awaited_event, expected_state in [
+        ("freightd-patched", "filter_retired", "patched"),
+        ("freightd", "service_started", "protected"),
+        ("freightd-patched", "service_started", "patched"),
+    ]:
+        switch_build(host, name, awaited_event)
+        assert_reported_state(cluster, expected_state)
+
+
 def test_directive_does_not_hide_a_patch_in_the_report(create_cluster):
     _, host = cluster = start_updatable_host(create_cluster)
     switch_build(host, "freightd-patched", "filter_retired")
