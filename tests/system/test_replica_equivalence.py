@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from tests.system.test_check_accuracy import compile_toy, raise_alert, run_session
+from tests.system.test_check_accuracy import compile_toy, raise_alert, run_session, send_trigger
 from tests.system.test_proofs import data_path, start_hosts, start_toy  # noqa: F401
 
 # flake8: noqa: F811
@@ -44,3 +44,24 @@ def test_library_that_each_worker_extracts_is_checked(start_toy, tmp_path):
         working_directory=str(tmp_path / "service"),
     )
     raise_alert(host, TRIGGER)
+
+
+def test_service_that_uses_most_of_its_stack_limit_gets_a_filter(start_toy):
+    (host,) = start_toy("small_stack.c", f"-fno-builtin -DSTACK_BYTES={256 << 10}")
+    raise_alert(host, TRIGGER)
+
+
+def test_overflow_behind_a_sparse_memory_file_gives_a_filter(start_toy):
+    (host,) = start_toy("sparse_memory_file.c", f"-fno-builtin -DARENA_BYTES={1 << 30}")
+    raise_alert(host, TRIGGER)
+
+
+def test_variant_is_blocked_after_more_cached_files_than_the_scratch_space_holds(start_toy):
+    replica = {"max_scratch_bytes": 4 << 20}
+    (host,) = start_toy("memory_file_cache.c", "-fno-builtin -DENTRY_COUNT=100", replica=replica)
+    raise_alert(host, TRIGGER)
+    for index in range(30):
+        assert run_session(host.port, b"box %d" % index) == [b"OK"]
+    assert send_trigger(host, b"B" * 100) != [b"OK"]
+    status = host.get_service_status()
+    assert (status["execution_hit_count"], status["detector"]["crash_count"]) == (0, 1)

@@ -15,6 +15,7 @@
 #include "platform/linux/process/ptrace_step.h"
 #include "platform/linux/process/watchpoints.h"
 #include "platform/local_socket.h"
+#include "sandbox/linux/confinement/padded_stack.h"
 #include "sandbox/linux/confinement/sandbox_launcher.h"
 #include "sandbox/linux/replay/timer_descriptors.h"
 
@@ -42,18 +43,6 @@ bool wait_unless_interrupted(int descriptor, int interrupt_descriptor) {
   while (entries[0].revents == 0 && entries[1].revents == 0)
     poll_descriptors(entries, Duration::max());
   return entries[0].revents != 0;
-}
-
-// Without randomisation the stack ends at the limit of user space, and the kernel refuses a read
-// whose buffer length crosses that limit. So argc and the vectors move down at each Exec stop.
-void pad_initial_stack(int task_id) {
-  constexpr std::uint64_t kPaddingBytes = 96 << 10;  // The kernel has mapped 128 KiB.
-  std::optional<Registers> registers = read_registers(task_id);
-  if (!registers) return;
-  const Bytes content = read_task_memory(task_id, registers->rsp, kPaddingBytes);
-  registers->rsp -= kPaddingBytes;
-  if (content.size() < kPaddingBytes && write_task_memory(task_id, registers->rsp, content))
-    write_registers(task_id, *registers);
 }
 
 Error describe_setup_failure(const Error& reason) {
@@ -285,6 +274,7 @@ void Sandbox::observe_syscall(int task_id, const Registers& registers) {
       registers.orig_rax == SYS_signalfd || registers.orig_rax == SYS_signalfd4;
   observe_queue_syscall(task_id, registers);
   emulate_file_syscall(task_id, registers);
+  pad_stack_limit(task_id, registers);
   if (context_.spec.user_id == 0)
     emulate_credential_syscall(task_id, registers, tasks_.get_credentials(task_id));
 }
