@@ -29,6 +29,8 @@ STATEMENTS_BY_NAME = {
 }
 THREAD_STATEMENT = """import threading
     threading.Thread(target=sender.sendmsg, args=[[text], [], 0, path]).start()"""
+NON_DUMPABLE_STATEMENT = """ctypes.CDLL(None).prctl(4, 0, 0, 0, 0)  # PR_SET_DUMPABLE
+    ctypes.CDLL("libsystemd.so.0").sd_notify(0, text)"""
 CHROOT_STATEMENT = """os.chroot(".")
     sender.sendmsg([text], [], 0, path)"""
 COUNTING_STATEMENT = """import resource
@@ -79,6 +81,26 @@ def test_service_notifies_from_a_chroot(host):
 def test_service_notifies_after_the_deletion_of_the_socket_file(host):
     adopt_notifying_store(host, 'ctypes.CDLL("libsystemd.so.0").sd_notify(0, text)')
     host.run_shell("rm /dev/shm/tocsin-notify-*")
+    assert send_request(host, "later")
+    wait_for_status_text(host, "later")
+
+
+@pytest.mark.parametrize(
+    "statement, settings",
+    [
+        pytest.param(STATEMENTS_BY_NAME["sendmsg"], "", id="sendmsg"),
+        pytest.param(THREAD_STATEMENT, "ProtectSystem=strict\nPrivateTmp=yes", id="thread"),
+        pytest.param(NON_DUMPABLE_STATEMENT, "ProtectSystem=strict", id="non_dumpable"),
+    ],
+)
+def test_service_notifies_after_a_logout_of_its_user(host, statement, settings):
+    host.run_shell("useradd --home-dir /opt depot")
+    host.write_file("/etc/systemd/logind.conf", "[Login]\nUserStopDelaySec=0\n")
+    host.start_unit("dbus systemd-logind")
+    adopt_notifying_store(host, statement, f"User=depot\n{settings}")
+    host.run_shell("runuser -l depot -c 'touch /dev/shm/marker'")
+    wait_until(lambda: "marker" not in host.run_shell("ls /dev/shm").stdout)
+    wait_until(lambda: "depot" not in host.run_shell("loginctl list-users").stdout)
     assert send_request(host, "later")
     wait_for_status_text(host, "later")
 

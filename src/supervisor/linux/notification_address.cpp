@@ -21,10 +21,14 @@
 namespace tocsin {
 namespace {
 
-constexpr std::string_view kPrefix = "/dev/shm/tocsin-notify-";
+constexpr std::string_view kSystemUserPrefix = "/dev/shm/tocsin-notify-";
+// After a regular user's last logout, systemd-logind deletes that user's files in /dev/shm.
+constexpr std::string_view kRegularUserPrefix = "/var/tmp/tocsin-notify-";
+static_assert(kRegularUserPrefix.size() == kSystemUserPrefix.size());
+constexpr uid_t kMaxSystemUserId = 999;  // As in systemd.
 constexpr std::size_t kDigitCount = 16;
 constexpr std::size_t kAddressBytes =
-    offsetof(sockaddr_un, sun_path) + kPrefix.size() + kDigitCount;
+    offsetof(sockaddr_un, sun_path) + kSystemUserPrefix.size() + kDigitCount;
 // Bounds the slowdown of a task that never uses its socket.
 constexpr std::size_t kMaxSyscallStopCount = 20'000;
 
@@ -35,14 +39,14 @@ bool connect_to_path(int socket, const std::string& path) {
 }
 
 // A killed supervisor leaves its file. A new file may belong to a bind that has not returned yet.
-void remove_stale_sockets() {
+void remove_stale_sockets(std::string_view prefix) {
   const FileDescriptor probe(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   const auto time_limit = std::filesystem::file_time_type::clock::now() - std::chrono::minutes(1);
   std::error_code error;
-  for (std::filesystem::directory_iterator entry(Path(kPrefix).parent_path(), error), end;
+  for (std::filesystem::directory_iterator entry(Path(prefix).parent_path(), error), end;
        entry != end; entry.increment(error)) {
     const std::string path = entry->path();
-    if (path.starts_with(kPrefix) && std::filesystem::is_socket(entry->symlink_status(error)) &&
+    if (path.starts_with(prefix) && std::filesystem::is_socket(entry->symlink_status(error)) &&
         entry->last_write_time(error) < time_limit && !connect_to_path(probe.get(), path) &&
         errno == ECONNREFUSED) {
       unlink(path.c_str());
@@ -86,12 +90,16 @@ void write_name_length(int task_id, std::uint64_t header_address, socklen_t leng
 }  // namespace
 
 NotificationAddress bind_notification_socket(int socket) {
-  remove_stale_sockets();
-  const std::string path = fmt::format("{}{:0{}x}", kPrefix, generate_random_uint64(), kDigitCount);
+  const std::string_view prefix =
+      geteuid() <= kMaxSystemUserId ? kSystemUserPrefix : kRegularUserPrefix;
+  remove_stale_sockets(prefix);
+  const std::string path = fmt::format("{}{:0{}x}", prefix, generate_random_uint64(), kDigitCount);
   sockaddr_un name{.sun_family = AF_UNIX};
   path.copy(name.sun_path, path.size());
   if (bind(socket, reinterpret_cast<sockaddr*>(&name), kAddressBytes) == 0) {
-    chmod(path.c_str(), 0666);  // A task may change its user. The relay checks each sender.
+    // A task may change its user. The relay checks each sender.
+    // S_ISVTX exempts the file from the age limits of systemd-tmpfiles.
+    chmod(path.c_str(), S_ISVTX | 0666);
     return {path, FileDescriptor(open(path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC))};
   }
   name.sun_path[0] = '\0';
