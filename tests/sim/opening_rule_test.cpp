@@ -164,7 +164,48 @@ TEST_P(OpeningRule, fleet_with_a_build_for_each_host_reopens_within_ten_seconds)
   EXPECT_TRUE(wait_until_serving(9500ms));
 }
 
+class LoneWitness : public FleetFixture {
+ protected:
+  // Host 9 holds an alert and reaches only host 0, which starts last. Returns in how many of 200
+  // fleets host 0 opens without the filter.
+  std::size_t count_unprotected_openings(double loss) {
+    constexpr std::uint64_t kFleetCount = 200;
+    constexpr HostIndex kWitness = 9;
+    settings_.network.wan_round_trip = 680ms;
+    settings_.network.wan_loss = loss;
+    std::size_t unprotected_count = 0;
+    for (std::uint64_t index = 0; index < kFleetCount; ++index) {
+      settings_.seed = kFleetCount * GetParam() + index;
+      create_fleet(make_sites({1, 8, 1}));
+      fleet_->cut_links(1h, [](HostIndex source, HostIndex destination) {
+        return (source == kWitness || destination == kWitness) && source != 0 && destination != 0;
+      });
+      get_host(kWitness).store_proof({});
+      for (HostIndex host = 1; host <= kWitness; ++host) get_host(host).start_agent();
+      fleet_->run_for(5s);
+      get_host(0).start_agent();
+      fleet_->run_for(1us);
+      const auto has_rejoined = [](const SimulatedHost& host) {
+        return host.get_index() != 0 || (host.is_serving() && host.has_filter());
+      };
+      EXPECT_TRUE(wait_until_all(has_rejoined, 60s)) << "seed=" << settings_.seed;
+      unprotected_count += get_host(0).get_min_opening_bug_count() == 0 ? 1 : 0;
+    }
+    return unprotected_count;
+  }
+};
+
+TEST_P(LoneWitness, opening_awaits_its_alert_without_loss) {
+  EXPECT_EQ(count_unprotected_openings(0), 0);
+}
+
+// tests/system/test_simulated_liars.py runs it as an expected failure.
+TEST_P(LoneWitness, DISABLED_opening_awaits_its_alert_at_15_percent_loss) {
+  EXPECT_EQ(count_unprotected_openings(0.15), 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seed, OpeningRule, list_seeds(3));
+INSTANTIATE_TEST_SUITE_P(Seed, LoneWitness, list_seeds(1));
 
 }  // namespace
 }  // namespace tocsin::sim
