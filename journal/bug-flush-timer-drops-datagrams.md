@@ -1,4 +1,4 @@
-# The guard dropped most datagrams of one sender
+# Open: the guard drops most datagrams of one sender
 
 Found by a model tester at dc084b05. Version 0.4.0 has it too.
 
@@ -6,10 +6,8 @@ Found by a model tester at dc084b05. Version 0.4.0 has it too.
 
 **Cause.** Each batch awaited the service's 200 ms flush timer. A flow has one batch at a time, and the backlog counted batches, so there was no overload.
 
-**Fix.** Once a flow holds over 4,096 datagrams, they all count as backlog. The tester's script now drops none.
+**Attempt.** In 6e221730, over 4,096 held datagrams of a flow counted as an overload, and none was dropped. A model tester then showed that any variant among them passed, even one that had waited for the gate: a batch is ranked by its first datagram, and only a flow's first batch counts as released. The attempt is undone.
 
-**Cost.** One flow can start an overload, which took several before.
+**Also open.** One variant among 4,000 datagrams stalls its flow until `hold_timeout` (a model tester at 6e221730). Probably each datagram of the history awaits the timer in an isolated replica. No fix has been tried.
 
-**Open.** From reading: datagrams of over 512 bytes fill a flow's 2 MiB before they reach that count.
-
-**Test.** `test_held_datagrams_of_one_sender_count_as_an_overload`.
+**Tests.** Expected failures: `flush_timer_drops_datagrams`, `variant_drops_datagram_flow`.

@@ -11,5 +11,5 @@
   Forty runs of that test alone did not repeat it.
 - **Probable cause,** by reading. An interim message is recognised only before a result of the live one's length. Otherwise its
   header is compared with the live header, which binds the tree ID to zeros.
-- **Second fix.** In replies of different lengths, four zeros of the replica replace no handle of three or four non-zero bytes.
+- **Second fix.** In replies of different lengths, four zeros of the replica supersede no handle that an earlier reply has bound.
   `keeps_a_handle_that_the_header_of_an_unrecognised_interim_message_lacks` failed before.

@@ -142,6 +142,13 @@ bool resembles_message(ByteView value) {
          (text.find(' ') != ByteView::npos || !resembles_token(text));
 }
 
+// Whether a value is a message or a small negative integer, and its padding.
+bool resembles_error(ByteView value) {
+  const ByteView code = value.substr(0, value.find_last_not_of('\0') + 1);
+  return resembles_message(value) || ((code.size() == 4 || code.size() == 8) &&
+                                      std::ranges::count(code, '\xff') + 1 >= std::ssize(code));
+}
+
 // A result and an error differ from their type or status on, whereas two results agree again.
 bool is_aligned_field(ByteView live, ByteView replica, const ValuePair& value) {
   constexpr std::size_t kMinEqualBytes = 4;
@@ -165,9 +172,6 @@ std::size_t find_insertion_offset(ByteView live, ByteView replica) {
   for (std::size_t offset = shorter.size(); offset-- > 0;) {
     const char byte = shorter[offset];
     // Padding is equal in many alignments, so it is no evidence.
-    if (byte == '\0' && suffix[offset] == '\0' && best_offset == offset + 1 &&
-        best_offset < shorter.size())
-      best_offset = offset;
     if (byte == '\0') continue;
     if (byte != suffix[offset]) --gain;
     if (byte == suffix[offset] && byte != longer[offset]) ++gain;
@@ -175,11 +179,20 @@ std::size_t find_insertion_offset(ByteView live, ByteView replica) {
     best_gain = gain;
     best_offset = offset;
   }
+  // Zeros start the shifted part only if both replies have equally many. Otherwise they are a field
+  // of the shorter reply, and the padding of the inserted part.
+  const auto find_last_nonzero = [&](ByteView bytes) {
+    return bytes.substr(0, best_offset).find_last_not_of('\0');
+  };
+  if (best_offset == shorter.size() || find_last_nonzero(shorter) != find_last_nonzero(suffix))
+    return best_offset;
+  while (best_offset > 0 && shorter[best_offset - 1] == '\0' && longer[best_offset - 1] != '\0')
+    --best_offset;
   return best_offset;
 }
 
 // Removes the differences that an insertion after `previous` explains: the bytes that it has
-// shifted, and the length field that counts it.
+// shifted, and the length field in network byte order that counts it.
 void remove_insertion_values(ByteView live, ByteView replica, const ValuePair& previous,
                              std::vector<ValuePair>& values) {
   const ByteView live_rest = live.substr(previous.live.end);
@@ -190,7 +203,7 @@ void remove_insertion_values(ByteView live, ByteView replica, const ValuePair& p
   std::erase_if(values, [&](const ValuePair& value) {
     const bool is_byte = !value.is_text && value.live.size() == 1;
     if (value.live.begin >= end) return value.is_uncertain || is_byte;
-    return is_byte &&
+    return is_byte && !live.substr(value.live.end).starts_with('\0') &&
            static_cast<std::uint8_t>(live[value.live.begin] - replica[value.replica.begin]) ==
                static_cast<std::uint8_t>(live.size() - replica.size());
   });
@@ -221,8 +234,9 @@ std::vector<ValuePair> find_binary_values(ByteView live, ByteView replica) {
   add_differing_runs(live, replica, {previous.live.end, previous.live.end + size},
                      previous.replica.end, values);
   for (ValuePair& value : values) {
-    value.is_uncertain = !value.is_text && live_size != replica_size &&
-                         !is_aligned_field(live, replica, value) &&
+    value.is_uncertain = !value.is_text &&
+                         (live_size == replica_size ? resembles_error(value.replica.slice(replica))
+                                                    : !is_aligned_field(live, replica, value)) &&
                          !(resembles_random_bytes(value.live.slice(live)) &&
                            resembles_random_bytes(value.replica.slice(replica)));
   }
@@ -249,13 +263,7 @@ std::vector<ValuePair> find_final_binary_values(ByteView live, ByteView replica)
   const auto starts_with_zeros = [](ByteView bytes) {
     return bytes.substr(0, 4).find_first_not_of('\0') == ByteView::npos;
   };
-  // An interim message is not recognised if its result is late, or has another length.
-  const bool may_be_interim = live.size() - live_offset != replica.size() - replica_offset;
   std::erase_if(values, [&](const ValuePair& value) {
-    if (may_be_interim) {
-      return value.live.size() >= 4 && starts_with_zeros(value.replica.slice(replica)) &&
-             std::ranges::count(live.substr(value.live.begin, 4), '\0') <= 1;
-    }
     return value.live.begin < live_offset + replica_offset &&
            (starts_with_zeros(value.live.slice(live.substr(live_offset))) ||
             starts_with_zeros(value.replica.slice(replica.substr(replica_offset))));

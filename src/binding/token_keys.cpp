@@ -25,10 +25,11 @@ Bytes decode_text(ByteView text) {
   return decoded;
 }
 
-// A service may repeat a command in upper case.
+// A service may repeat a command in upper case. A word with digits is an ID instead.
 bool is_echo(ByteView bytes, ByteView input) {
   return input.find(bytes) != ByteView::npos ||
          (!input.empty() && std::ranges::any_of(bytes, is_upper_case) &&
+          std::ranges::none_of(bytes, is_digit) &&
           input.find(to_lower_case(bytes)) != ByteView::npos);
 }
 

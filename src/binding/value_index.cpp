@@ -171,6 +171,17 @@ std::span<std::uint32_t> get_bucket(std::vector<std::uint32_t>& tags, std::uint6
 
 std::uint32_t make_tag(std::uint64_t token_key) { return token_key >> 32 | 1; }
 
+// Whether the replica has zeros for a handle in `index`. The header of an interim message can lack
+// that handle, and the comparison does not recognise the message if its result has another length.
+bool omits_bound_handle(ValueIndex& index, const Scope& scope, ByteView live, ByteView replica,
+                        const ValuePair& value) {
+  if (live.size() == replica.size() ||
+      !value.replica.slice(replica).starts_with(ByteView("\0\0\0\0", 4)))
+    return false;
+  const std::vector<ValueMatch> matches = index.find_matches(scope, value.live.slice(live));
+  return !matches.empty() && matches[0].range.begin == 0 && !matches[0].is_ambiguous;
+}
+
 }  // namespace
 
 std::size_t ValueIndex::Pattern::count_bytes() const {
@@ -202,6 +213,7 @@ bool ValueIndex::take_evicted_tokens(const Scope& scope, ByteView request) {
 
 void ValueIndex::add_value(const Scope& scope, ByteView live_reply, ByteView replica_reply,
                            const ValuePair& value, std::size_t source_index) {
+  if (omits_bound_handle(*this, scope, live_reply, replica_reply, value)) return;
   const auto is_context = [&](std::size_t live_offset, std::size_t replica_offset) {
     if (live_offset >= live_reply.size() || replica_offset >= replica_reply.size()) return false;
     const char byte = live_reply[live_offset];

@@ -226,8 +226,46 @@ TEST(ReplyShape, keeps_a_handle_that_the_header_of_an_unrecognised_interim_messa
   const Bytes interim = "\0\0\0\x14"s + asynchronous_fields + Bytes(4, '\1');
   const Bytes longer_result = "\0\0\0\x20"s + asynchronous_fields + Bytes(16, '\1');
   for (const Bytes& reply : {interim, interim + longer_result}) {
-    for (const ValuePair& value : find_chosen_values(prompt, reply))
-      EXPECT_FALSE(value.live.slice(prompt).starts_with(handles.substr(0, 4)));
+    const Bytes header = "\x81\0\0\0"s;
+    const Bytes request = header + handles.substr(0, 4);
+    const Bytes expected = header + "\xa5\xa6\xa7\xa8";
+    Translator translator;
+    translator.add_replies({1, 1}, request, expected);
+    translator.add_replies({1, 1}, prompt, reply);
+    EXPECT_EQ(translator.translate_request({1, 1}, request), expected);
+    EXPECT_EQ(translator.translate_request({1, 1}, header + handles).value_or("").substr(0, 8),
+              expected);
+  }
+}
+
+TEST(Translator, translates_a_checksum_to_the_zeros_of_a_record_that_the_replica_lacks) {
+  const Bytes live = "\x81\0\0\0\x85\x86\x87\x88"s;
+  const Bytes replica = "\x81\0\0\0\0\0\0\0"s;
+  Translator translator;
+  translator.add_replies({1, 1}, live + "Hamburg depot", replica);
+  EXPECT_EQ(translator.translate_request({1, 1}, live), replica);
+}
+
+TEST(ReplyShape, keeps_a_handle_before_a_list_that_the_replica_lacks) {
+  const auto has_handle = [](const Bytes& live, const Bytes& replica) {
+    const auto values = find_chosen_values("\x81\0\0\0"s + live + "Topic: parcels",
+                                           "\x81\0\0\0"s + replica + "Topic: parcels");
+    return !values.empty() && values.front().live.begin == 4;
+  };
+  EXPECT_TRUE(has_handle("\1\0\0\0alice"s + Bytes(27, '\0'), "\0\0\0\0"s));
+  EXPECT_TRUE(has_handle("\5\0\0\0efgh"s, "\1\0\0\0"s));
+}
+
+TEST(Translator, an_error_in_a_reply_of_fixed_size_is_a_guess) {
+  const auto make_reply = [](const Bytes& body) {
+    return "\x81\0\0\0"s + body + Bytes(64 - body.size(), '\0');
+  };
+  for (const Bytes& error : {"\x91\xff\xff\xff"s, "no such record"s}) {
+    Translator translator;
+    translator.add_replies({1, 1}, make_reply("\15Hamburg depot"), make_reply(error));
+    Guesses guesses{.literal = kNumberGuesses};
+    EXPECT_EQ(translator.translate_request({1, 1}, "\2\0\0\0\15Hamburg depot"s, &guesses),
+              std::nullopt);
   }
 }
 

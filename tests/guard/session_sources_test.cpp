@@ -80,6 +80,11 @@ TEST_F(SessionSources, command_that_a_reply_repeats_in_upper_case_is_no_token) {
   EXPECT_THAT(run_session("BEGIN" + terminator, "").messages, testing::SizeIs(1));
 }
 
+TEST_F(SessionSources, id_that_a_reply_repeats_in_upper_case_is_a_token) {
+  run_session("NEW 3fa85f64b7c2", "OK 3FA85F64B7C2");
+  EXPECT_THAT(run_session("LOG 3FA85F64B7C2", "").messages, testing::SizeIs(2));
+}
+
 TEST_F(SessionSources, stolen_token_does_not_bring_in_another_clients_login) {
   run_session("LOGIN alice hunter22", "sid=4f1c9a77e2");
   EXPECT_THAT(run_session("USE 4f1c9a77e2", "", "192.0.2.2").messages,

@@ -51,6 +51,20 @@ def test_variant_is_blocked_after_a_subscriber_has_received_megabytes(start_toy)
         assert_blocked_count(host, 1)
 
 
+def test_stream_to_an_idle_connection_is_not_drained_to_its_end(start_toy):
+    """The toy ignores the variant once its stream of 128 MiB has ended."""
+    origin, host = start_toy("feed.c", "-pthread", host_count=2, skip_screening="never")
+    send_trigger(origin, b"LABEL " + OVERFLOWING_TEXT)
+    wait_for_coverage(host)
+    with open_connection(host.port) as subscriber, open_connection(host.port) as publisher:
+        assert exchange_line(subscriber, b"SUBSCRIBE") == b"OK"
+        assert exchange_line(publisher, b"STREAM") == b"OK"
+        for _ in range(50):
+            assert run_session(host.port, b"PING") == [b"OK"]
+        send_trigger(host, b"RELABEL " + OVERFLOWING_TEXT)
+        assert_blocked_count(host, 1)
+
+
 def test_pgbench_completes_its_transactions_after_an_alert(public_directory, create_cluster):
     origin, host = cluster = create_cluster(2)
     for member in cluster:

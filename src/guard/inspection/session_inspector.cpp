@@ -260,9 +260,6 @@ ScreeningInput SessionInspector::start_screening(TimePoint current_time) {
   input.has_unterminated_line =
       input.frame_count > 0 && has_unterminated_line(input.messages.back());
   batch_frame_count_ = input.frame_count;
-  constexpr std::size_t kMaxBurstDatagramCount = 16 * kMaxScreeningBatchFrameCount;
-  if (is_datagram() && held_frames_.size() > kMaxBurstDatagramCount)
-    input.backlog_count = held_frames_.size() - input.frame_count;
   input.can_split = batch_frame_count_ > get_min_batch_frame_count();
   input.continuation = get_continuation();
   screening_generation_ = context_.screening_generation;

@@ -124,7 +124,7 @@ bool ScreeningPipeline::should_skip_waiting_job(const ScreeningJob& job, std::si
          (!is_released(*job.session, current_time) && !job.input.follows_wait &&
           skip_policy_.review_input({.client_class = get_skip_class(job.entry.client, current_time),
                                      .wait_duration = current_time - job.start_time,
-                                     .backlog_count = backlog_count + job.input.backlog_count,
+                                     .backlog_count = backlog_count,
                                      .is_cut_off = job.input.is_cut_off,
                                      .is_unusual = job.is_unusual,
                                      .resembles_exploit = job.content_risk > kMaxBenignRisk,

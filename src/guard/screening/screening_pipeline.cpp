@@ -415,11 +415,7 @@ void ScreeningPipeline::finish_job(ScreeningJob& job, ScreeningAction action) {
     clients_.record_pass(finished.entry.client, get_current_time());
     risk_model_.add_benign_input(finished.features);
   }
-  if (action == ScreeningAction::Pass) {
-    const ScreeningInput& input = finished.input;
-    skip_policy_.record_pass(jobs_.size() + input.backlog_count,
-                             input.backlog_count > 0 ? input.frame_count : 1);
-  }
+  if (action == ScreeningAction::Pass) skip_policy_.record_pass(jobs_.size());
   if (action == ScreeningAction::Pass && finished.has_reply)
     flood_control_.record_misranked_input(finished.entry.risk);
   if (action == ScreeningAction::PassUnscreened) last_skip_time_ = get_current_time();

@@ -45,9 +45,6 @@ enum class Continuation : std::uint8_t {
 struct ScreeningInput {
   Session messages;  // Datagrams, or one run of consecutive frames. Empty: the end of the stream.
   std::size_t frame_count = 0;
-  // The datagrams that the flow holds behind the input, if they are too many for a burst, or else
-  // 0.
-  std::size_t backlog_count = 0;
   bool is_cut_off = false;    // The gate admits the input only because it is screened.
   bool ends_request = false;  // The framing shows that the last frame is a whole request.
   // The last frame is a fragment or has an unterminated line, so a reply may answer only its start.

@@ -74,8 +74,8 @@ class SkipPolicy {
                                             TimePoint current_time) const;
   void record_input(TimePoint current_time);
   // backlog_count inputs are still waiting.
-  void record_pass(std::size_t backlog_count, std::size_t input_count = 1) {
-    pass_count_ += input_count;
+  void record_pass(std::size_t backlog_count) {
+    ++pass_count_;
     if (backlog_count == 0) idle_pass_count_ = pass_count_;
   }
   // Returns whether the input passes unscreened.

@@ -14,6 +14,8 @@ namespace {
 // read.
 constexpr std::size_t kMinBlockingReplyBytes = std::size_t{16} << 10;
 constexpr int kMaxReadCount = 16;
+// A writer that exceeds this without a pause is taken for a stream that only back pressure limits.
+constexpr std::size_t kMaxDrainedBytes = std::size_t{16} << 20;
 
 }  // namespace
 
@@ -60,6 +62,7 @@ void ReplicaConnection::follow_reply_port(ReplicaConnection* opening_flow) {
 
 void ReplicaConnection::send_input(ByteView input) {
   reply_.clear();
+  drained_bytes_ = 0;
   ++input_count_;
   if (reply_port_tracker_) return reply_port_tracker_->send_message(socket_.get(), input);
   if (protocol_ == Protocol::Udp) {
@@ -169,6 +172,14 @@ std::size_t ReplicaConnection::complete_reply() {
   return rest.data.size();
 }
 
+bool ReplicaConnection::drain_output(bool is_readable) {
+  if (drained_bytes_ >= kMaxDrainedBytes) return false;
+  const std::size_t received_bytes = is_readable ? complete_reply() : 0;
+  const bool has_unblocked_writer = received_bytes >= kMinBlockingReplyBytes;
+  drained_bytes_ = has_unblocked_writer ? drained_bytes_ + received_bytes : 0;
+  return has_unblocked_writer;
+}
+
 void ReplicaConnection::retain_reply(ByteView data) {
   const Bytes plaintext = tls_ && !data.empty() ? tls_->decrypt(data) : Bytes();
   reply_ += (tls_ ? plaintext : data).substr(0, kMaxRetainedReplyBytes - reply_.size());
@@ -211,10 +222,9 @@ bool drain_connections(const std::vector<ReplicaConnection*>& connections) {
   std::ranges::transform(connections, entries.begin(), &ReplicaConnection::get_poll_entry);
   if (entries.empty() || poll(entries.data(), entries.size(), 0) <= 0) return false;
   bool has_unblocked_writer = false;
-  for (std::size_t index = 0; index < entries.size(); ++index) {
-    if ((entries[index].revents & POLLIN) != 0)
-      has_unblocked_writer |= connections[index]->complete_reply() >= kMinBlockingReplyBytes;
-  }
+  for (std::size_t index = 0; index < entries.size(); ++index)
+    has_unblocked_writer |=
+        connections[index]->drain_output((entries[index].revents & POLLIN) != 0);
   return has_unblocked_writer;
 }
 

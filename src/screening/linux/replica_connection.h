@@ -39,6 +39,8 @@ class ReplicaConnection {
   // Also obtains the part of the reply that Nagle's algorithm is holding back. Returns the number
   // of bytes received.
   std::size_t complete_reply();
+  // Receives output between steps, up to a limit. Returns true if that may have woken a writer.
+  bool drain_output(bool is_readable);
   // For an idle replica. Returns std::nullopt while input is on its way to the service's socket.
   [[nodiscard]] std::optional<InputProgress> read_progress() const;
   // Whether the service has closed the connection with input unread. Requires that end_input has
@@ -85,6 +87,7 @@ class ReplicaConnection {
   bool is_connected_;
   bool is_end_unsent_ = false;
   bool is_closed_ = false;
+  std::size_t drained_bytes_ = 0;  // Since the last input, or the last pause of the output.
 };
 
 // Receives what the replica has sent. Returns true if that may have woken one of its tasks.

@@ -63,15 +63,23 @@ class ReplicaConnection : public ClientConnection {
   // A replica on Windows is reached only on its listening port, so such input stays unscreened.
   void track_reply_port() {}
   void follow_reply_port(ReplicaConnection* /*opening_flow*/) { close(); }
+  // Receives output between steps. A stream that never pauses is read only up to a limit.
+  bool drain_output() {
+    constexpr int kMaxDrainCount = 64;
+    if (drain_count_ == kMaxDrainCount) return false;
+    drain_count_ = transfer_data() ? drain_count_ + 1 : 0;
+    return drain_count_ > 0;
+  }
 
  private:
   std::shared_ptr<bool> token_;
+  int drain_count_ = 0;  // Since the last pause of the output.
 };
 
 // Receives what the replica has sent. Returns true if that may have woken one of its tasks.
 inline bool drain_connections(const std::vector<ReplicaConnection*>& connections) {
   bool has_transferred = false;
-  for (ReplicaConnection* connection : connections) has_transferred |= connection->transfer_data();
+  for (ReplicaConnection* connection : connections) has_transferred |= connection->drain_output();
   return has_transferred;
 }
 
