@@ -81,3 +81,24 @@ A third model that wrote none of them read `tests`, `drill` and `docs/guarantees
 | Five undone fixes | Their expected failures are back. The tests that remain lost only assertions on the undone mechanisms |
 | Samba's adoption, and other former expected failures | A retry or a marker is gone |
 | `docs/guarantees.md`: a directive expires by a wall clock | The text is narrower; directives already did |
+
+## Changes after c0f8585
+
+A fourth model that wrote none of them read `tests` and `docs/guarantees.md`, up to b4f594e. `harness`, `drill` and `sim` are unchanged. No seed was removed.
+
+| Weaker, or unreliable | Result |
+|---|---|
+| The test that replaces `sigterm_overtakes_awaited_signal` had 5 stops, not 20 | Restored, and it passes |
+| `pgbench_stalls_after_alert` became a test without its latency limit of 2 s | The old scenario passed one rerun. It is back, outside CI, as `pgbench_stalls_without_skipping --defaults` |
+| Odd seeds of the heal at 15% loss omit `invent-index` | **Not restored:** that case was an expected failure, and still is, with the same seed and limit |
+| A drill that needs `/dev/net/tun` is skipped without access | Root still runs it |
+| New tests with a tight limit | Unchanged: `test_stop_command_that_runs_as_root_does_not_delay_sigterm` has 4.9 s, and `test_unit_without_a_main_process_lasts_until_a_sibling_respawns_the_server` 2 s. `test_sigterm_does_not_overtake_a_stop_signal_that_the_service_awaits` sleeps for 1 of 5 s |
+
+| As strict, or stricter | Reason |
+|---|---|
+| Seven other deleted Linux scenarios | Each has an ordinary test instead, and each passed when rerun |
+| The deleted Windows scenario | By reading, its replacement has one more case, and the usual timeout of 60 s instead of 30 s |
+| A Windows test sends up to eight variants first | The test was wrong if the first was blocked by chance. Still only one may pass |
+| `wait_for_coverage`; the wait before `filter disable` | Each awaits a precondition, and the assertions are unchanged |
+| Election traffic, relay loss, IPv6 sockets and other former expected failures | A tolerance or a marker is gone |
+| `docs/guarantees.md` | Only results changed, and the failure is still listed |

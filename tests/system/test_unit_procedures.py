@@ -148,11 +148,11 @@ def test_sigterm_does_not_overtake_a_stop_signal_that_the_service_awaits(host):
     script = "kill -STOP $MAINPID; kill -INT $MAINPID; (sleep 1; kill -CONT $MAINPID) &"
     host.write_file("/opt/stop.sh", script)
     adopt_store(host, AWAITING_SOURCE, "ExecStop=sh /opt/stop.sh")
-    for _ in range(5):
+    for _ in range(20):
         host.run_shell("systemctl reset-failed store; systemctl restart store")
         wait_until(lambda: send_request(host, "ping"))
         assert send_request(host, "parcel")
-    assert read_state_file(host) == "parcel" * 5
+    assert read_state_file(host) == "parcel" * 20
 
 
 def test_stop_command_that_runs_as_root_does_not_delay_sigterm(host):

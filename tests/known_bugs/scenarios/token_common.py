@@ -75,39 +75,3 @@ def raise_alert(origin, receiver):
         send_request(connection, b"X" + OVERFLOW)
     receiver.wait_for_filter_count(1)
     time.sleep(3)
-
-
-# Opcode 1 returns a 16-byte ticket and the notice, which opcode 3 sets. Opcode 2 takes a ticket and
-# a text. The ticket's first four bytes are a trace ID, which is not checked.
-TICKET_HANDLER_SOURCE = r"""
-static void handle_request(int client, const char* request, int length) {
-  static int notice_bytes;
-  static __thread char ticket[16];
-  char reply[64] = {0x81, 0, 0, 0};
-  if (request[0] == 1) {
-    getrandom(ticket, sizeof(ticket), 0);
-    for (int index = 0; index < sizeof(ticket); ++index) ticket[index] |= 0x80;
-    memcpy(reply + 4, ticket, sizeof(ticket));
-    write(client, reply, 28 + notice_bytes);
-    return;
-  }
-  if (request[0] == 3) notice_bytes = 12;
-  if (request[0] == 2 && length >= 20) {
-    const int is_valid = reply[1] = memcmp(request + 8, ticket + 4, 12) == 0;
-    if (LOG_CONDITION) log_text(request + 20, length - 20);
-  }
-  write(client, reply, 4);
-}
-"""
-ACCEPTED_REPLY = b"\x81\1\0\0"
-
-
-def set_notice(host):
-    with open_connection(host) as connection:
-        send_request(connection, b"\3\0\0\0")
-
-
-def send_text(host, text):
-    with open_connection(host) as connection:
-        ticket = send_request(connection, b"\1\0\0\0")[4:20]
-        return send_request(connection, b"\2\0\0\0" + ticket + text)

@@ -12,7 +12,6 @@ import socket
 import subprocess
 import sys
 import tempfile
-import time
 import traceback
 from pathlib import Path
 
@@ -216,60 +215,3 @@ def run_check(check):
         sys.exit(2)
     print(f"expected: {expected}; actual: {actual}")
     sys.exit(0 if expected == actual else 1)
-
-
-class ServiceMachine:
-    """A Wine prefix in which the agent runs under the service control manager."""
-
-    def __init__(self, fleet):
-        self.host = fleet.hosts[0]
-        self.program = fleet.program_directory / "tocsin.exe"
-        self.environment = {**os.environ, "WINEPREFIX": str(fleet.directory / "prefix")}
-        self.wine = ROOT_DIRECTORY / "scripts/windows/wine"
-        template = (
-            Path(os.environ.get("XDG_CACHE_HOME", Path.home() / ".cache")) / "tocsin/wine-prefix"
-        )
-        subprocess.run(["cp", "-a", template, self.environment["WINEPREFIX"]], check=True)
-        # Wine stops its services once no other program is running.
-        self.session = subprocess.Popen(
-            [self.wine, "cmd"],
-            stdin=subprocess.PIPE,
-            stdout=subprocess.DEVNULL,
-            env=self.environment,
-        )
-        time.sleep(2)
-
-    def run_wine(self, *arguments):
-        with tempfile.TemporaryFile("w+") as output:
-            result = subprocess.run(
-                [self.wine, *map(str, arguments)],
-                stdin=subprocess.DEVNULL,
-                stdout=output,
-                stderr=output,
-                env=self.environment,
-                timeout=120,
-            )
-            output.seek(0)
-            result.stdout = output.read()
-        return result
-
-    def run_tocsin(self, *arguments):
-        return self.run_wine(self.program, *arguments, "-c", to_windows_path(self.host.config_path))
-
-    def get_status(self):
-        result = self.run_tocsin("status", "--json")
-        return json.loads(result.stdout) if result.stdout.startswith("{") else {}
-
-    def start_agent(self):
-        command = f"{to_windows_path(self.program)} run-service -c {to_windows_path(self.host.config_path)}"
-        self.run_wine("sc", "create", "Tocsin", "binpath=", command)
-        self.run_wine("sc", "start", "Tocsin")
-        wait_until(lambda: self.get_status().get("serving"), 40)
-
-    def __enter__(self):
-        return self
-
-    def __exit__(self, *exception):
-        subprocess.run(["/usr/lib/wine/wineserver", "--kill"], env=self.environment)
-        subprocess.run(["/usr/lib/wine/wineserver", "--wait"], env=self.environment)
-        self.session.communicate()
