@@ -83,5 +83,8 @@ So the explanation is incomplete. The next step is to record the bytes that the 
 `assert result["passed"]` to that test reproduces the failure on a loaded machine, though not always: its only run on
 the unchanged code passed.
 
+At dc084b05 an ordinary user followed the README on a new root again. `./run`, the four local hosts, and the package's installation,
+enrolment and purge worked; systemd was not booted there. `./test` [lacked a package](bug-node-header-missing.md).
+
 Smaller matters that remain: `Can verify` is `no` without a reason while the first replica starts, and a failed
 `service test` prints `Traceable: no` although it did not try.
