@@ -130,3 +130,28 @@ function(tocsin_embed_image target image include_path)
   add_custom_target(${target} DEPENDS ${output})
   add_dependencies(tocsin_generated_headers ${target})
 endfunction()
+
+# tocsin_add_kernel_program(TARGET NAME.bpf.c)
+# Compiles the eBPF source and embeds it in the libbpf skeleton `NAME_bpf`. TARGET's sources include
+# the skeleton as "MODULE/NAME.skel.h".
+function(tocsin_add_kernel_program target source)
+  find_program(CLANG_PROGRAM clang REQUIRED)
+  find_program(BPFTOOL_PROGRAM bpftool PATHS /usr/sbin REQUIRED)
+  pkg_check_modules(LIBBPF REQUIRED IMPORTED_TARGET GLOBAL libbpf)
+  cmake_path(ABSOLUTE_PATH source)
+  cmake_path(GET source STEM name)
+  file(RELATIVE_PATH relative_source ${PROJECT_SOURCE_DIR}/src ${source})
+  string(REGEX MATCH "^[^/]+" module ${relative_source})
+  set(object ${CMAKE_CURRENT_BINARY_DIR}/${name}.bpf.o)
+  set(skeleton ${PROJECT_BINARY_DIR}/generated/${module}/${name}.skel.h)
+  file(MAKE_DIRECTORY ${PROJECT_BINARY_DIR}/generated/${module})
+  add_custom_command(OUTPUT ${skeleton} BYPRODUCTS ${object} DEPENDS ${source} DEPFILE ${object}.d
+    COMMAND ${CLANG_PROGRAM} -target bpf -mcpu=v3 -O2 -g -Wall -Werror -D__TARGET_ARCH_x86
+      -I${PROJECT_SOURCE_DIR}/src -idirafter /usr/include/${CMAKE_LIBRARY_ARCHITECTURE}
+      -MD -MF ${object}.d -MT ${skeleton} -c ${source} -o ${object}
+    COMMAND ${BPFTOOL_PROGRAM} gen skeleton ${object} name ${name}_bpf > ${skeleton})
+  add_custom_target(generate_${name}_skeleton DEPENDS ${skeleton})
+  add_dependencies(tocsin_generated_headers generate_${name}_skeleton)
+  add_dependencies(${target} generate_${name}_skeleton)
+  target_link_libraries(${target} PUBLIC PkgConfig::LIBBPF)
+endfunction()
