@@ -6,12 +6,9 @@
 #include <string>
 #include <vector>
 
-#include "guard/control/guard_reports.h"
+#include "guard/control/data_path.h"
 #include "guard/guard_settings.h"
-#include "guard/inspection/observed_session.h"
-#include "guard/screening/screening_verdict.h"
 #include "platform/files.h"
-#include "platform/shared_flag.h"
 
 namespace asio {
 class io_context;  // NOLINT(readability-identifier-naming): Asio's name.
@@ -38,11 +35,11 @@ struct GuardClientOptions {
 // - Attaching to a detached guard keeps its connections, and discards its filters and its lease.
 //
 // Start-up: configure, add_filter for each saved filter, set_backend, set_lease_deadline.
-class GuardClient {
+class GuardClient final : public SessionCapture,
+                          public InputGate,
+                          public InputFilterTable,
+                          public ScreeningControl {
  public:
-  using CompletionHandler = std::function<void(const Result<>&)>;
-  using VerdictSender = std::function<void(const ScreeningVerdict&)>;
-
   struct Handlers {
     // Must lead to exactly one call of send_verdict, at any time; an uncalled send_verdict reports
     // Inconclusive when its last copy is destroyed. At most 4 requests per service are outstanding.
@@ -63,43 +60,33 @@ class GuardClient {
   GuardClient(asio::io_context& io_context, GuardClientOptions options, Handlers handlers);
   GuardClient(const GuardClient&) = delete;
   GuardClient& operator=(const GuardClient&) = delete;
-  ~GuardClient();
+  ~GuardClient() override;
 
   // Replaces the set of services. On an error, such as a port in use, the old set stays. Only a
   // service that is removed, or whose protocol changes, loses its connections.
   void configure(const std::vector<GuardServiceSettings>& services, CompletionHandler handler);
 
-  // Nothing is forwarded to a service before its first back end is set, so add its filters first.
-  // With std::nullopt (the service is down) new clients wait. Once build_flag is cleared, all input
-  // waits for the next back end.
+  void get_status(std::function<void(Result<std::vector<GuardServiceStatus>>)> handler);
+
+  void get_recent_sessions(const std::string& service,
+                           std::function<void(std::vector<ObservedSession>)> handler) override;
+
   void set_backend(const std::string& service, const std::optional<Endpoint>& backend,
                    const std::shared_ptr<const SharedFlag>& build_flag = nullptr,
-                   const std::vector<BackendRoute>& routes = {});
+                   const std::vector<BackendRoute>& routes = {}) override;
+  void set_lease_deadline(TimePoint deadline,
+                          const std::vector<std::string>& closed_services = {}) override;
+  void set_gate_override(const std::string& service, TimePoint deadline) override;
 
-  // For all services. A deadline in the past closes the gates.
-  void set_lease_deadline(TimePoint deadline, const std::vector<std::string>& closed_services = {});
-  // Serves without a lease until the deadline.
-  void set_gate_override(const std::string& service, TimePoint deadline);
-
-  // Replaces the filter with the same bug_id. It is enforced when the handler reports success.
   void add_filter(const std::string& service, const BugId& bug_id, Bytes encoded_filter,
-                  CompletionHandler handler = {});
+                  CompletionHandler handler = {}) override;
   void remove_filter(const std::string& service, const BugId& bug_id,
-                     CompletionHandler handler = {});
-
-  // Call it when the build or the replicas' checks change. The guard replaces its screeners, and
-  // screens held input again.
-  void discard_verdicts(const std::string& service);
-  // Adding or removing a bug's filter revokes is_covered and is_checked until the next call.
-  void set_screening_policy(const std::string& service, const ScreeningPolicy& policy);
-
-  // The sessions most likely to have caused an event just now come first. None on failure.
-  void get_recent_sessions(const std::string& service,
-                           std::function<void(std::vector<ObservedSession>)> handler);
-  void get_status(std::function<void(Result<std::vector<GuardServiceStatus>>)> handler);
-  // Lists the bugs for which input was blocked.
+                     CompletionHandler handler = {}) override;
   void get_filter_hits(const std::string& service,
-                       std::function<void(Result<std::vector<FilterHits>>)> handler);
+                       std::function<void(Result<std::vector<FilterHits>>)> handler) override;
+
+  void discard_verdicts(const std::string& service) override;
+  void set_screening_policy(const std::string& service, const ScreeningPolicy& policy) override;
 
   // The guard has answered since it was last started or attached to.
   [[nodiscard]] bool is_connected() const;
