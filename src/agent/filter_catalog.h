@@ -120,7 +120,8 @@ class FilterCatalog {
   }
 
   // Call it for each new monitor and configuration.
-  void set_live_service(std::weak_ptr<ServiceMonitor> monitor, const ServiceConfig& config);
+  void set_live_service(std::weak_ptr<ExecutionFilterInstaller> monitor,
+                        const ServiceConfig& config);
   void handle_filter_report();
   [[nodiscard]] LiveEnforcement& get_live_enforcement() { return live_; }
   // `handler` runs whenever the result of one of the next three functions may have changed.

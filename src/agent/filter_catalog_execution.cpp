@@ -49,7 +49,7 @@ void FilterCatalog::defer_live_update() {
   });
 }
 
-void FilterCatalog::set_live_service(std::weak_ptr<ServiceMonitor> monitor,
+void FilterCatalog::set_live_service(std::weak_ptr<ExecutionFilterInstaller> monitor,
                                      const ServiceConfig& config) {
   live_.set_monitor(std::move(monitor));
   is_observed_ = config.guard.mode == GuardMode::Observe;

@@ -7,7 +7,7 @@
 
 #include "agent/event_log.h"
 #include "common/token_bucket.h"
-#include "supervisor/service_monitor.h"
+#include "supervisor/live_service.h"
 
 namespace tocsin {
 
@@ -18,10 +18,12 @@ class LiveEnforcement {
   LiveEnforcement(EventLog& events, std::string service)
       : events_(events), service_(std::move(service)) {}
 
-  void set_monitor(std::weak_ptr<ServiceMonitor> monitor) { monitor_ = std::move(monitor); }
+  void set_monitor(std::weak_ptr<ExecutionFilterInstaller> monitor) {
+    monitor_ = std::move(monitor);
+  }
   void set_filters(const ExecutionFilterSet& filters);
   void add_filter(const BugId& bug_id, const ExecutionFilter& filter);
-  // For ServiceMonitor::Handlers.
+  // For LiveServiceHandlers.
   void handle_report();
   void handle_hit(const ExecutionFilterHit& hit);
 
@@ -47,7 +49,7 @@ class LiveEnforcement {
 
   EventLog& events_;
   std::string service_;
-  std::weak_ptr<ServiceMonitor> monitor_;
+  std::weak_ptr<ExecutionFilterInstaller> monitor_;
   bool is_backend_open_ = false;
   std::map<BugId, std::string> failures_;
   std::vector<std::function<void()>> report_handlers_;
