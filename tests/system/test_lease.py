@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import csv
-import os
 import resource
 import signal
 import subprocess
@@ -15,6 +14,7 @@ import pytest
 
 from harness import cluster as cluster_module
 from harness.cluster import ROOT_DIRECTORY, Cluster
+from harness.releases import get_release_directory
 from tests.promises import network
 from tests.system import freight
 from tests.system.freight import FREIGHT
@@ -91,15 +91,11 @@ def test_in_private_network(check, tmp_path):
     subprocess.run(command, cwd=ROOT_DIRECTORY, check=True)
 
 
-@pytest.mark.skipif(
-    "TOCSIN_PREVIOUS_BINARY_DIRECTORY" not in os.environ,
-    reason="TOCSIN_PREVIOUS_BINARY_DIRECTORY must hold the programs of version 0.3.0",
-)
+@pytest.mark.upgrade
 def test_upgrade_with_exempt_networks_stops_no_service(create_cluster, monkeypatch):
     """Follow the upgrade step of CHANGELOG.md. Half-way, neither version has a quorum."""
     with monkeypatch.context() as patch:
-        directory = Path(os.environ["TOCSIN_PREVIOUS_BINARY_DIRECTORY"])
-        patch.setattr(cluster_module, "TOCSIN", directory / "tocsin")
+        patch.setattr(cluster_module, "TOCSIN", get_release_directory("0.3.0") / "tocsin")
         cluster = create_cluster(4, FREIGHT, site_count=2)
         freight.protect_cluster(cluster)
         for host in cluster:

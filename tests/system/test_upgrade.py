@@ -5,28 +5,24 @@ import os
 import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
 
 from harness import cluster as cluster_module
 from harness.cluster import Host, wait_until
+from harness.releases import get_release_directory
 from tests.system import freight
 from tests.system import test_replica_fidelity as barcodes
 from tests.system.freight import FREIGHT, MANIFEST
 from tests.system.test_operator_state import read_inventory, sign_roster
 
-pytestmark = pytest.mark.skipif(
-    "TOCSIN_PREVIOUS_BINARY_DIRECTORY" not in os.environ,
-    reason="TOCSIN_PREVIOUS_BINARY_DIRECTORY must hold the programs of version 0.4.0",
-)
+pytestmark = pytest.mark.upgrade
 
 
 @contextlib.contextmanager
 def use_previous_version(monkeypatch):
     with monkeypatch.context() as patch:
-        directory = Path(os.environ["TOCSIN_PREVIOUS_BINARY_DIRECTORY"])
-        patch.setattr(cluster_module, "TOCSIN", directory / "tocsin")
+        patch.setattr(cluster_module, "TOCSIN", get_release_directory("0.4.0") / "tocsin")
         yield
 
 
