@@ -82,7 +82,7 @@ def main() -> int:
 
     job_count = int(os.environ.get("JOB_COUNT", len(os.sched_getaffinity(0))))
     # Large files first, so that no long job runs alone at the end.
-    sources = sorted(options.sources, key=lambda path: -path.stat().st_size)
+    sources = sorted(options.sources, key=os.path.getsize, reverse=True)
     with ThreadPoolExecutor(job_count) as executor:
         return 0 if all(list(executor.map(check_source, sources))) else 1
 
