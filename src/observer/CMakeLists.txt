@@ -1,0 +1,1 @@
+tocsin_add_library(observer DEPENDS tocsin_process_hooks tocsin_supervisor)

@@ -1,0 +1,51 @@
+#include "observer/linux/observer_process.h"
+
+#include <charconv>
+
+#include "platform/local_socket.h"
+#include "supervisor/linux/protocol.h"
+
+namespace tocsin {
+namespace {
+
+Result<std::uint32_t> parse_number(const std::string& text) {
+  std::uint32_t number = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
+  if (error != std::errc() || end != text.data() + text.size())
+    return make_error("argument={} is not a number", text);
+  return number;
+}
+
+}  // namespace
+
+Result<ChildProcess> spawn_observer(const ObserverOptions& options) {
+  TOCSIN_ASSIGN_OR_RETURN(listener, listen_local_socket(options.socket_path));
+  return ChildProcess::spawn(
+      {.arguments = {get_sibling_path("tocsin-observer"), options.pin_directory,
+                     std::to_string(options.service_id), options.cgroup_directory, options.unit,
+                     std::to_string(options.agent_identity.user_id),
+                     std::to_string(options.agent_identity.group_id)},
+       .descriptors = {{kChannelDescriptor, listener.get()}},
+       .parent_death_signal = 0});
+}
+
+Result<ObserverOptions> parse_observer_arguments(const std::vector<std::string>& arguments) {
+  if (arguments.size() != 6) return make_error("this program is started by the loader");
+  TOCSIN_ASSIGN_OR_RETURN(service_id, parse_number(arguments[1]));
+  TOCSIN_ASSIGN_OR_RETURN(user_id, parse_number(arguments[4]));
+  TOCSIN_ASSIGN_OR_RETURN(group_id, parse_number(arguments[5]));
+  return ObserverOptions{arguments[0], service_id, arguments[2], arguments[3], {user_id, group_id}};
+}
+
+Result<FileDescriptor> connect_observer(const Path& socket_path) {
+  return connect_local_socket(socket_path);
+}
+
+void stop_observer(const Path& socket_path) {
+  if (const auto channel = connect_local_socket(socket_path))
+    std::ignore = send_agent_request(channel->get(), SupervisorRefusal{"the service is detached"});
+  std::error_code error;
+  std::filesystem::remove(socket_path, error);
+}
+
+}  // namespace tocsin

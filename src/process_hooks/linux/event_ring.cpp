@@ -1,0 +1,39 @@
+#include "process_hooks/linux/event_ring.h"
+
+#include <bpf/bpf.h>
+#include <bpf/libbpf.h>
+
+namespace tocsin {
+
+Result<std::unique_ptr<EventRing>> EventRing::create(const Path& pin_directory,
+                                                     std::uint32_t service_id,
+                                                     EventHandler handler) {
+  const Path path = pin_directory / "event_rings";
+  const FileDescriptor rings(bpf_obj_get(path.c_str()));
+  if (!rings.is_valid()) return make_system_error("cannot open map={}", path.string());
+  auto ring = std::make_unique<EventRing>();
+  ring->handler_ = std::move(handler);
+  const int map =
+      bpf_map_create(BPF_MAP_TYPE_RINGBUF, "tocsin_events", 0, 0, kEventRingBytes, nullptr);
+  if (map < 0) return make_system_error("cannot create a BPF ring buffer");
+  ring->map_ = FileDescriptor(map);
+  // A negative result ends the batch after this event.
+  const auto handle_record = [](void* context, void* record, std::size_t /*size_bytes*/) {
+    auto& self = *static_cast<EventRing*>(context);
+    self.handler_(*static_cast<const ProcessEvent*>(record));
+    return ++self.batch_count_ < kMaxBatchCount ? 0 : -EAGAIN;
+  };
+  ring->buffer_ = ring_buffer__new(map, handle_record, ring.get(), nullptr);
+  if (ring->buffer_ == nullptr || bpf_map_update_elem(rings.get(), &service_id, &map, BPF_ANY) != 0)
+    return make_system_error("cannot install the event ring of service_id={}", service_id);
+  return ring;
+}
+
+EventRing::~EventRing() { ring_buffer__free(buffer_); }
+
+void EventRing::consume_events() {
+  batch_count_ = 0;
+  ring_buffer__consume(buffer_);
+}
+
+}  // namespace tocsin

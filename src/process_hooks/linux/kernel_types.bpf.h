@@ -1,0 +1,60 @@
+// The kernel fields that the programs read. libbpf relocates their offsets at load time (CO-RE).
+#pragma once
+
+#include <linux/types.h>
+
+#pragma clang attribute push(__attribute__((preserve_access_index)), apply_to = record)
+struct ns_common {
+  unsigned int inum;
+};
+struct pid_namespace {
+  struct ns_common ns;
+};
+struct upid {
+  int nr;
+  struct pid_namespace* ns;
+};
+struct pid {
+  unsigned int level;
+  struct upid numbers[];
+};
+struct mm_struct {
+  unsigned long arg_start, arg_end, env_start, env_end;
+};
+typedef struct {
+  unsigned long sig[1];
+} sigset_t;
+struct task_struct {
+  struct mm_struct* mm;
+  struct task_struct* group_leader;
+  struct pid* thread_pid;
+  __u64 start_time;
+  int exit_code;
+  sigset_t blocked;
+};
+struct linux_binprm {
+  const char* filename;
+};
+struct kernfs_node {
+  __u64 id;
+  const char* name;
+};
+struct cgroup_root {
+  int hierarchy_id;
+};
+struct cgroup_subsys_state {
+  struct cgroup* cgroup;
+  struct cgroup_subsys_state* parent;
+};
+struct cgroup {
+  struct cgroup_subsys_state self;
+  struct kernfs_node* kn;
+  struct cgroup_root* root;
+};
+struct sigaction {
+  void* sa_handler;
+};
+struct k_sigaction {
+  struct sigaction sa;
+};
+#pragma clang attribute pop

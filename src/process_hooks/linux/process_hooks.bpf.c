@@ -1,0 +1,207 @@
+// Follows the services' cgroups, and reports the crashes, execs and listeners of their tasks. No
+// program changes a task, and none records anything about a task outside those cgroups.
+#include "process_hooks/linux/events.bpf.h"
+// libbpf's headers need the kernel's.
+#include <bpf/bpf_tracing.h>
+
+char LICENSE[] SEC("license") = "GPL";  // The kernel requires it for the helpers used here.
+
+enum { SIGHUP = 1, SIGILL = 4, SIGTRAP = 5, SIGABRT = 6, SIGBUS = 7, SIGFPE = 8, SIGUSR1 = 10 };
+enum { SIGSEGV = 11, SIGUSR2 = 12, SIGSYS = 31, SIG_DFL = 0, SIG_IGN = 1, SI_KERNEL = 0x80 };
+enum { SYS_exit_group = 231, kReturnOpcode = 0xc3 };
+static const __u64 kMaxHandlerTimeNs = 5000000000;
+static const __u64 kMinSignalIntervalNs = 100000000;
+
+// The start of kernel_siginfo, whose layout is part of the x86-64 ABI.
+struct SignalInfo {
+  int number, error, code;
+  __u64 fault_address;
+};
+
+// A process is named by its start time, because process IDs are reused.
+struct FaultSite {
+  __u64 process_start_time, instruction_address;
+};
+
+DEFINE_PINNED_MAP(cgroup_nodes, BPF_MAP_TYPE_HASH, struct CgroupName, struct CgroupNode,
+                  2 * kServiceIdLimit);
+// From the ID of each node's present cgroup to its node ID.
+DEFINE_PINNED_MAP(followed_cgroups, BPF_MAP_TYPE_HASH, __u64, __u64, 2 * kServiceIdLimit);
+DEFINE_PINNED_MAP(fault_sites, BPF_MAP_TYPE_LRU_HASH, struct FaultSite, bool, 8192);
+DEFINE_PINNED_MAP(exec_buffers, BPF_MAP_TYPE_PERCPU_ARRAY, __u32, struct ExecEvent, 1);
+
+// The latest fault of each thread that a handler has received.
+struct {
+  __uint(type, BPF_MAP_TYPE_TASK_STORAGE);
+  __uint(map_flags, BPF_F_NO_PREALLOC);
+  __type(key, int);
+  __type(value, struct CrashEvent);
+} handled_faults SEC(".maps");
+
+// systemd removes a unit's cgroup when the unit stops, and the next one has another ID.
+SEC("tp_btf/cgroup_mkdir")
+int BPF_PROG(follow_cgroup, struct cgroup* cgroup) {
+  if (cgroup->root->hierarchy_id != 0) return 0;
+  const __u64 parent_id = BPF_CORE_READ(cgroup, self.parent, cgroup, kn, id);
+  const __u64* parent_node_id = bpf_map_lookup_elem(&followed_cgroups, &parent_id);
+  if (!parent_node_id) return 0;
+  struct CgroupName key = {*parent_node_id};
+  bpf_probe_read_kernel_str(key.name, sizeof key.name, BPF_CORE_READ(cgroup, kn, name));
+  const struct CgroupNode* node = bpf_map_lookup_elem(&cgroup_nodes, &key);
+  if (!node) return 0;
+  const __u64 cgroup_id = cgroup->kn->id;
+  bpf_map_update_elem(&followed_cgroups, &cgroup_id, &node->node_id, BPF_ANY);
+  if (node->service_id)
+    bpf_map_update_elem(&service_cgroups, &cgroup_id, &node->service_id, BPF_ANY);
+  return 0;
+}
+
+SEC("tp_btf/cgroup_rmdir")
+int BPF_PROG(forget_cgroup, struct cgroup* cgroup) {
+  if (cgroup->root->hierarchy_id != 0) return 0;
+  const __u64 cgroup_id = cgroup->kn->id;
+  bpf_map_delete_elem(&followed_cgroups, &cgroup_id);
+  bpf_map_delete_elem(&service_cgroups, &cgroup_id);
+  return 0;
+}
+
+static void freeze_capture(__u32 service_id) {
+  struct ServiceFault* fault = bpf_map_lookup_elem(&service_faults, &service_id);
+  if (!fault) return;
+  fault->time_ns = bpf_ktime_get_boot_ns();
+  __sync_fetch_and_add(&fault->count, 1);
+}
+
+static __always_inline void sample_memory(struct MemorySample* sample, __u64 address) {
+  sample->address = address;
+  bpf_probe_read_user(sample->bytes, sizeof sample->bytes, (void*)address);
+}
+
+static __always_inline void describe_fault(struct CrashEvent* event,
+                                           const struct SignalInfo* info) {
+  event->header.time_ns = bpf_ktime_get_boot_ns();
+  event->signal_number = info->number;
+  event->signal_code = info->code;
+  event->fault_address = info->fault_address;
+  bpf_probe_read_kernel(&event->registers, sizeof event->registers,
+                        (void*)bpf_task_pt_regs(bpf_get_current_task_btf()));
+  sample_memory(&event->samples[0], event->registers.rip);
+  sample_memory(&event->samples[1], event->registers.rsp - sizeof(__u64));
+  const __u64 return_address = *(__u64*)&event->samples[1].bytes[sizeof(__u64)];
+  sample_memory(&event->samples[2], return_address - kMemorySampleBytes);
+}
+
+// True for an instruction fetch from a bad address, and for a ret to a non-canonical address.
+static __always_inline bool is_bad_branch(const struct CrashEvent* event) {
+  if (event->signal_number != SIGSEGV || event->signal_code <= 0) return false;
+  return event->signal_code == SI_KERNEL ? (__u8)event->samples[0].bytes[0] == kReturnOpcode
+                                         : event->fault_address == event->registers.rip;
+}
+
+static void report_reload_signal(__u32 service_id) {
+  struct ObserverRecord* observer = bpf_map_lookup_elem(&service_observers, &service_id);
+  const __u64 time_ns = bpf_ktime_get_boot_ns();
+  if (!observer || time_ns - observer->signal_time_ns < kMinSignalIntervalNs) return;
+  observer->signal_time_ns = time_ns;
+  struct ProcessEvent event = {};
+  submit_event(service_id, kSignalEvent, &event, sizeof event);
+}
+
+// An abort, a bad branch and a fault without a handler are crashes at once. A runtime such as the
+// JVM recovers from other faults, so observe_exit decides about those.
+SEC("tp_btf/signal_deliver")
+int BPF_PROG(observe_signal, int number, void* raw_info, struct k_sigaction* action) {
+  const __u32 service_id = find_current_service();
+  if (!service_id) return 0;
+  const __u64 handler = (__u64)BPF_CORE_READ(action, sa.sa_handler);
+  if (handler == SIG_IGN) return 0;
+  if (number == SIGHUP || number == SIGUSR1 || number == SIGUSR2) report_reload_signal(service_id);
+  if ((number < SIGILL || number > SIGFPE) && number != SIGSEGV && number != SIGSYS) return 0;
+  struct task_struct* task = bpf_get_current_task_btf();
+  struct CrashEvent* event =
+      bpf_task_storage_get(&handled_faults, task, 0, BPF_LOCAL_STORAGE_GET_F_CREATE);
+  if (!event) return 0;
+  struct SignalInfo info;
+  bpf_probe_read_kernel(&info, sizeof info, raw_info);
+  describe_fault(event, &info);
+  if (handler == SIG_DFL || number == SIGABRT || is_bad_branch(event)) {
+    freeze_capture(service_id);
+    submit_event(service_id, kCrashEvent, &event->header, sizeof *event);
+    event->signal_number = 0;
+    return 0;
+  }
+  const struct FaultSite site = {task->group_leader->start_time, event->registers.rip};
+  const bool is_known = true;
+  if (bpf_map_update_elem(&fault_sites, &site, &is_known, BPF_NOEXIST) == 0)
+    freeze_capture(service_id);
+  return 0;
+}
+
+// A thread that ends soon after a fault has crashed if it is still in the handler, which blocks the
+// signal, or if it reports a failure itself, as a handler with SA_NODEFER does.
+SEC("tp_btf/sched_process_exit")
+int BPF_PROG(observe_exit, struct task_struct* task) {
+  const __u32 service_id = find_current_service();
+  if (!service_id) return 0;
+  struct CrashEvent* event = bpf_task_storage_get(&handled_faults, task, 0, 0);
+  if (!event || !event->signal_number ||
+      bpf_ktime_get_boot_ns() - event->header.time_ns > kMaxHandlerTimeNs)
+    return 0;
+  __u64 syscall_number = 0;
+  bpf_probe_read_kernel(&syscall_number, sizeof syscall_number,
+                        (char*)bpf_task_pt_regs(task) + offsetof(struct pt_regs, orig_rax));
+  const bool is_in_handler = task->blocked.sig[0] >> (event->signal_number - 1) & 1;
+  if (syscall_number == SYS_exit_group && (is_in_handler || task->exit_code != 0)) {
+    freeze_capture(service_id);
+    submit_event(service_id, kCrashEvent, &event->header, sizeof *event);
+  }
+  return 0;
+}
+
+// Returns the number of copied bytes.
+static __always_inline __u64 copy_strings(struct ExecEvent* event, __u64 offset, __u64 start,
+                                          __u64 end) {
+  __u64 size_bytes = end - start;
+  barrier_var(size_bytes);
+  if (size_bytes > kExecStringsBytes) size_bytes = kExecStringsBytes;
+  if (bpf_probe_read_user(event->strings + offset, size_bytes, (void*)start) != 0) size_bytes = 0;
+  if (size_bytes != end - start) event->is_truncated = true;
+  return size_bytes;
+}
+
+SEC("tp_btf/sched_process_exec")
+int BPF_PROG(observe_exec, struct task_struct* task, int old_id, struct linux_binprm* program) {
+  const __u32 service_id = find_current_service();
+  if (!service_id) return 0;
+  const __u32 buffer_index = 0;
+  struct ExecEvent* event = bpf_map_lookup_elem(&exec_buffers, &buffer_index);
+  if (!event) return 0;
+  const struct mm_struct* memory = task->mm;
+  const __u64 identity = bpf_get_current_uid_gid();
+  event->user_id = identity;
+  event->group_id = identity >> 32;
+  event->arguments_address = memory->arg_start;
+  event->is_truncated = false;
+  // The buffer is shared, so the rest of the field would show another service's path.
+  __builtin_memset(event->path, 0, sizeof event->path);
+  bpf_probe_read_kernel_str(event->path, sizeof event->path, program->filename);
+  const __u64 arguments_bytes = copy_strings(event, 0, memory->arg_start, memory->arg_end);
+  const __u64 environment_bytes =
+      copy_strings(event, arguments_bytes, memory->env_start, memory->env_end);
+  event->arguments_bytes = arguments_bytes;
+  event->environment_bytes = environment_bytes;
+  submit_event(service_id, kExecEvent, &event->header,
+               offsetof(struct ExecEvent, strings) + arguments_bytes + environment_bytes);
+  return 0;
+}
+
+// A socket enters and leaves TCP_LISTEN in the context of the task that owns it.
+SEC("tp_btf/inet_sock_set_state")
+int BPF_PROG(observe_listener, void* socket, int old_state, int new_state) {
+  const bool is_closing = old_state == BPF_TCP_LISTEN && new_state == BPF_TCP_CLOSE;
+  const __u32 service_id = new_state == BPF_TCP_LISTEN || is_closing ? find_current_service() : 0;
+  if (!service_id) return 0;
+  struct ProcessEvent event = {};
+  submit_event(service_id, kListenerEvent, &event, sizeof event);
+  return 0;
+}

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include "platform/file_descriptor.h"
+#include "platform/files.h"
+
+namespace tocsin {
+
+// The kernel programs that observe the processes of all attached services. All state is pinned in a
+// directory of a bpf file system, so it outlives this object and its process. Needs root. At most
+// one process may change the attachments of a directory at a time. Not thread-safe.
+class ProcessHooks {
+ public:
+  // Creates the directory if necessary. Attached services stay attached: the new programs take over
+  // the pinned maps, and the old ones are removed afterwards. An error names the missing feature.
+  [[nodiscard]] static Result<std::unique_ptr<ProcessHooks>> load(const Path& pin_directory);
+  // Detaches the programs and removes their pins.
+  static void unload(const Path& pin_directory);
+
+  // Observes the tasks at and below cgroup_directory, an absolute path in a cgroup v2 file system.
+  // The cgroup need not exist, and may be removed and created again. Idempotent. Fails if another
+  // service has that cgroup. service_id is in 1..kServiceIdLimit-1, and not otherwise in use.
+  [[nodiscard]] Result<> attach_service(std::uint32_t service_id, const Path& cgroup_directory);
+  // Idempotent.
+  void detach_service(std::uint32_t service_id, const Path& cgroup_directory);
+
+ private:
+  FileDescriptor cgroup_nodes_;
+  FileDescriptor followed_cgroups_;
+  FileDescriptor service_cgroups_;
+  FileDescriptor service_observers_;
+};
+
+}  // namespace tocsin

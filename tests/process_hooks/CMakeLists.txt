@@ -1,0 +1,3 @@
+if(TARGET tocsin_process_hooks)
+  tocsin_add_tests(process_hooks DEPENDS tocsin_process_hooks)
+endif()
