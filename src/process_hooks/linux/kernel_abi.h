@@ -19,6 +19,7 @@ enum {
 struct ServiceFault {
   __u64 time_ns;  // CLOCK_BOOTTIME, of the latest crash or of an instruction's first handled fault.
   __u64 count;
+  __u64 crash_time_ns;  // Of the latest crash. It is set before the process closes its sockets.
 };
 
 // The value of service_observers.

@@ -65,10 +65,11 @@ int BPF_PROG(forget_cgroup, struct cgroup* cgroup) {
   return 0;
 }
 
-static void freeze_capture(__u32 service_id) {
+static void record_fault(__u32 service_id, bool is_crash) {
   struct ServiceFault* fault = bpf_map_lookup_elem(&service_faults, &service_id);
   if (!fault) return;
   fault->time_ns = bpf_ktime_get_boot_ns();
+  if (is_crash) fault->crash_time_ns = fault->time_ns;
   __sync_fetch_and_add(&fault->count, 1);
 }
 
@@ -125,7 +126,7 @@ int BPF_PROG(observe_signal, int number, void* raw_info, struct k_sigaction* act
   bpf_probe_read_kernel(&info, sizeof info, raw_info);
   describe_fault(event, &info);
   if (handler == SIG_DFL || number == SIGABRT || is_bad_branch(event)) {
-    freeze_capture(service_id);
+    record_fault(service_id, true);
     submit_event(service_id, kCrashEvent, &event->header, sizeof *event);
     event->signal_number = 0;
     return 0;
@@ -133,7 +134,7 @@ int BPF_PROG(observe_signal, int number, void* raw_info, struct k_sigaction* act
   const struct FaultSite site = {task->group_leader->start_time, event->registers.rip};
   const bool is_known = true;
   if (bpf_map_update_elem(&fault_sites, &site, &is_known, BPF_NOEXIST) == 0)
-    freeze_capture(service_id);
+    record_fault(service_id, false);
   return 0;
 }
 
@@ -152,7 +153,7 @@ int BPF_PROG(observe_exit, struct task_struct* task) {
                         (char*)bpf_task_pt_regs(task) + offsetof(struct pt_regs, orig_rax));
   const bool is_in_handler = task->blocked.sig[0] >> (event->signal_number - 1) & 1;
   if (syscall_number == SYS_exit_group && (is_in_handler || task->exit_code != 0)) {
-    freeze_capture(service_id);
+    record_fault(service_id, true);
     submit_event(service_id, kCrashEvent, &event->header, sizeof *event);
   }
   return 0;
