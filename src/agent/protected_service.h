@@ -135,6 +135,7 @@ class ProtectedService {
   void handle_stopped(const std::string& reason);
   void record_unexplained_crash(const std::string& reason);
   void handle_crash(const ServiceCrash& crash);
+  void handle_exec(const ServiceExec& exec);
   void handle_detection(Detection detection);
   void handle_detection_filter(Filter filter);
   void handle_known_bug_reached(const Bug& bug, const ObservedSession& session);
@@ -142,6 +143,7 @@ class ProtectedService {
   void report_bypass(const BugId& bug_id, std::string description, nlohmann::json fields);
   void record_config();
   void start_pool();
+  void start_detector();
   void install_filter(EncodedAlert alert, Filter filter);
   void install_input_filter(Filter filter);
   Proof record_proof(const Alert& alert, const Bug& bug);

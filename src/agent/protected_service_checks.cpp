@@ -1,0 +1,147 @@
+// The part of ProtectedService that checks alerts and turns their proofs into filters.
+#include <asio/io_context.hpp>
+#include <asio/post.hpp>
+
+#include "agent/protected_service.h"
+#include "platform/clock.h"
+#include "verifier/session_input.h"
+
+namespace tocsin {
+
+void ProtectedService::call_when_abandoned(const std::shared_ptr<std::function<void()>>& handler) {
+  std::erase_if(abandonment_handlers_, [](const auto& entry) { return entry.expired(); });
+  abandonment_handlers_.push_back(handler);
+}
+
+void ProtectedService::abandon_checks() {
+  for (const auto& entry : std::exchange(abandonment_handlers_, {})) {
+    if (const auto handler = entry.lock()) asio::post(context_.io_context, *handler);
+  }
+  reverifier_.stop_passes();
+  replacement_timer_.reset();
+  repair_timer_.reset();
+  catalog_.set_replica_failure(false);
+  input_filters_.reset();
+  detector_.reset();
+  pool_.reset();
+  for (PendingCheck& check : std::exchange(pending_checks_, {})) {
+    if (std::optional<Proof>& proof = check.proof) {
+      install_filter(std::move(proof->alert),
+                     make_script_filter(proof->bug, to_script(check.alert)));
+    } else {
+      post_inconclusive_result(std::move(check.handler));
+    }
+  }
+}
+
+void ProtectedService::check_alert(const Alert& alert, ClaimMatching matching,
+                                   VerdictHandler handler, std::optional<CheckAttempt> attempt) {
+  start_check({alert, std::move(handler), matching, attempt});
+}
+
+void ProtectedService::restore_lost_alert(const Alert& alert) {
+  if (catalog_.restore_lost_alert(alert) && pool_) reverifier_.reset_backoff();
+}
+
+void ProtectedService::submit_alert(const Alert& alert, ClaimMatching matching,
+                                    VerdictHandler handler) {
+  start_check({alert, std::move(handler), matching, std::nullopt, /*should_publish=*/true});
+}
+
+void ProtectedService::post_inconclusive_result(VerdictHandler handler,
+                                                std::string description) const {
+  asio::post(context_.io_context,
+             [handler = std::move(handler), description = std::move(description)] {
+               handler({.description = description});
+             });
+}
+
+void ProtectedService::start_check(PendingCheck pending_check) {
+  if (!pool_) return post_inconclusive_result(std::move(pending_check.handler));
+  const auto check = pending_checks_.insert(pending_checks_.end(), std::move(pending_check));
+  check->start_time = get_current_time();
+  check->is_exact_trial =
+      !check->has_failed_exact_trial && catalog_.needs_exact_check(check->alert);
+  pool_->check_alert(
+      check->alert, check->is_exact_trial ? ClaimMatching::Exact : check->matching,
+      {.on_verdict = [this, check](const CheckResult& result) { handle_verdict(check, result); },
+       .on_filter =
+           [this, check](Filter filter) {
+             install_filter(std::move(check->proof->alert), std::move(filter));
+             pending_checks_.erase(check);
+           },
+       .on_missing_library = [this, check] { wait_for_libraries(check); }},
+      check->attempt);
+}
+
+void ProtectedService::handle_verdict(std::list<PendingCheck>::iterator check,
+                                      const CheckResult& result) {
+  if (check->is_exact_trial && result.verdict == Verdict::Refuted) {
+    PendingCheck next_check = std::move(*check);
+    pending_checks_.erase(check);
+    next_check.has_failed_exact_trial = true;
+    return start_check(std::move(next_check));
+  }
+  ++check_counts_.at(static_cast<std::size_t>(result.verdict));
+  const VerdictHandler handler = std::move(check->handler);
+  if (result.verdict == Verdict::Verified) {
+    const Proof& proof = check->proof.emplace(record_proof(check->alert, result.bug));
+    if (check->is_exact_trial) catalog_.record_exact_proof(proof.alert.id);
+    if (result.is_hardening_abort) catalog_.record_hardening_proof(proof.alert.id);
+    write_proof_event(
+        "alert_verified", proof,
+        {{"check_ms", to_milliseconds(get_current_time() - check->start_time)},
+         {"queue_ms", to_milliseconds(check->attempt.value_or(CheckAttempt()).queue_duration)},
+         {"failed_check_count",
+          get_check_count(Verdict::Refuted) + get_check_count(Verdict::Inconclusive)}});
+    if (check->should_publish) publish_alert(proof);
+  } else {
+    pending_checks_.erase(check);
+  }
+  if (result.verdict == Verdict::Inconclusive && !repair_timer_) watch_for_repair();
+  handler(result);
+}
+
+ProtectedService::Proof ProtectedService::record_proof(const Alert& alert, const Bug& bug) {
+  Proof proof{EncodedAlert(alert), bug, compute_bug_id(bug.type, bug.code_location)};
+  context_.archive.remember_alert(proof.alert);
+  input_filters_->offer_input(bug, to_script(alert));
+  return proof;
+}
+
+void ProtectedService::write_proof_event(std::string_view name, const Proof& proof,
+                                         nlohmann::json fields) {
+  fields["service"] = config_.name;
+  fields["alert_id"] = proof.alert.id.to_hex();
+  fields["filter_id"] = proof.bug_id.to_hex();
+  fields["first_seen_unix_ms"] = catalog_.record_first_seen_time(proof.bug_id);
+  fields["type"] = to_string(proof.bug.type);
+  fields["site"] = proof.bug.code_location;
+  context_.events.write_event(name, std::move(fields));
+}
+
+void ProtectedService::publish_alert(const Proof& proof) {
+  context_.node.publish_alert({config_.name, last_start_->build_id, proof.bug_id},
+                              proof.alert.encoding, get_current_time());
+}
+
+void ProtectedService::install_filter(EncodedAlert alert, Filter filter) {
+  const Bug bug{filter.type, filter.code_location};
+  const bool is_covered = filter.execution.covers_bug;
+  const bool is_new_bug =
+      !catalog_.get_records().contains(compute_bug_id(bug.type, bug.code_location));
+  last_filter_time_ = get_current_time();
+  catalog_.install_filter(std::move(alert), std::move(filter));
+  if (!is_covered && is_new_bug) reverifier_.reset_backoff();
+}
+
+void ProtectedService::install_input_filter(Filter filter) {
+  const auto record =
+      catalog_.get_records().find(compute_bug_id(filter.type, filter.code_location));
+  if (record == catalog_.get_records().end()) return;
+  if (const Result<Alert> alert = context_.archive.load_alert(record->second.alert_id)) {
+    catalog_.install_filter(EncodedAlert(*alert), std::move(filter));
+  }
+}
+
+}  // namespace tocsin
