@@ -16,6 +16,7 @@ using Names = std::span<const std::string_view>;
 // Indexed by enumerator value.
 constexpr std::array<std::string_view, 5> kFramingNames = {"stream", "line", "length-prefixed",
                                                            "http", "datagram"};
+constexpr std::array<std::string_view, 2> kDataPathNames = {"proxy", "kernel"};
 constexpr std::array<std::string_view, 2> kModeNames = {"enforce", "observe"};
 constexpr std::array<std::string_view, 2> kPolicyNames = {"hold", "screen"};
 constexpr std::array<std::string_view, 3> kSkipNames = {"never", "overload", "clean-clients"};
@@ -74,6 +75,7 @@ Result<> validate_listener(const GuardServiceSettings& settings, const ListenerS
     return make_error("framing=\"{}\" does not apply to protocol=\"{}\"",
                       to_string(listener.framing), to_string(listener.protocol));
   }
+  if (settings.data_path == DataPath::Kernel) return {};
   if (is_udp && sends_proxy_header(settings)) {
     return make_error("client_address=\"{}\" does not apply to protocol=\"udp\"",
                       to_string(settings.client_address));
@@ -90,6 +92,21 @@ Result<> validate_listener(const GuardServiceSettings& settings, const ListenerS
         "listen=\"{}\" serves remote clients, which the service would see as local: set `allow` "
         "to the client networks, or `client_address` to proxy-v1, proxy-v2 or transparent",
         to_string(listener.listen));
+  }
+  return {};
+}
+
+Result<> validate_kernel_settings(const GuardServiceSettings& settings) {
+  if (sends_proxy_header(settings) || !settings.trusted_proxies.empty()) {
+    return make_error(
+        "data_path=\"kernel\" neither adds nor reads a PROXY header: remove client_address and "
+        "trusted_proxies");
+  }
+  const std::size_t network_count =
+      std::max(settings.exempt_networks.size(), settings.allow.size());
+  if (network_count > kMaxKernelNetworkCount) {
+    return make_error("exempt_networks or `allow` has {} entries; data_path=\"kernel\" accepts {}",
+                      network_count, kMaxKernelNetworkCount);
   }
   return {};
 }
@@ -114,11 +131,17 @@ Result<> validate_guard_settings(const GuardServiceSettings& settings) {
   for (std::size_t index = 0; index < settings.count_listeners(); ++index) {
     TOCSIN_RETURN_IF_ERROR(validate_listener(settings, settings.get_listener(index)));
   }
+  if (settings.data_path == DataPath::Kernel)
+    TOCSIN_RETURN_IF_ERROR(validate_kernel_settings(settings));
   return validate_ranges(settings);
 }
 
 Result<Framing> parse_framing(std::string_view name) {
   return parse_name<Framing>(name, kFramingNames);
+}
+
+Result<DataPath> parse_data_path(std::string_view name) {
+  return parse_name<DataPath>(name, kDataPathNames);
 }
 
 Result<GuardMode> parse_guard_mode(std::string_view name) {
@@ -135,6 +158,10 @@ Result<ScreeningSkip> parse_screening_skip(std::string_view name) {
 
 Result<ClientAddressMode> parse_client_address_mode(std::string_view name) {
   return parse_name<ClientAddressMode>(name, kClientAddressNames);
+}
+
+std::string_view to_string(DataPath data_path) {
+  return kDataPathNames.at(static_cast<std::size_t>(data_path));
 }
 
 std::string_view to_string(Framing framing) {

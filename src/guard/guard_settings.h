@@ -25,6 +25,13 @@ inline constexpr std::size_t kMaxScreeningBatchFrameCount = 256;
 // flow with a backlog grow up to this. Only replicas take more than kMaxScreeningBatchFrameCount.
 inline constexpr std::size_t kMaxDatagramBatchFrameCount = 2048;
 
+// Proxy: clients connect to the guard. Kernel: the service keeps its sockets, and kernel programs
+// capture and hold its input (docs/data-path.md).
+enum class DataPath : std::uint8_t { Proxy, Kernel };
+
+// The most entries of exempt_networks, and of `allow`, on the kernel path.
+inline constexpr std::size_t kMaxKernelNetworkCount = 64;
+
 enum class Framing : std::uint8_t { Stream, Line, LengthPrefixed, Http, Datagram };
 
 // Observe forwards everything, and counts what Enforce would have blocked or held.
@@ -107,6 +114,9 @@ struct GuardServiceSettings {
 
   std::optional<tls::Identity> tls;               // The first listener uses TLS if this is set.
   std::vector<ListenerSettings> extra_listeners;  // Those from listener_index 1 on.
+  // With Kernel, all ports of the service are guarded. The listeners above only select the framing
+  // of theirs, and `listen` may be empty.
+  DataPath data_path = DataPath::Proxy;
 
   [[nodiscard]] std::size_t count_listeners() const { return extra_listeners.size() + 1; }
   [[nodiscard]] ListenerSettings get_listener(std::size_t listener_index) const;
@@ -115,12 +125,13 @@ struct GuardServiceSettings {
 
 bool sends_proxy_header(const GuardServiceSettings& settings);
 
-// Checks ranges and combinations. A listener on a non-loopback address needs client_address or
+// Checks ranges and combinations. A proxy on a non-loopback address needs client_address or
 // `allow`, because the service would otherwise treat every client as local.
 Result<> validate_guard_settings(const GuardServiceSettings& settings);
 
 // Configuration names. Each error lists the accepted names.
 Result<Framing> parse_framing(std::string_view name);  // stream line length-prefixed http datagram
+Result<DataPath> parse_data_path(std::string_view name);      // proxy kernel
 Result<GuardMode> parse_guard_mode(std::string_view name);    // enforce observe
 Result<GatePolicy> parse_gate_policy(std::string_view name);  // hold screen
 // never overload clean-clients
@@ -128,6 +139,7 @@ Result<ScreeningSkip> parse_screening_skip(std::string_view name);
 // none proxy-v1 proxy-v2 transparent
 Result<ClientAddressMode> parse_client_address_mode(std::string_view name);
 
+std::string_view to_string(DataPath data_path);
 std::string_view to_string(Framing framing);
 std::string_view to_string(GuardMode mode);
 std::string_view to_string(GatePolicy policy);

@@ -280,6 +280,14 @@ void GuardClient::configure(const std::vector<GuardServiceSettings>& services,
   implementation_->send_request(std::move(command), adapt_handler(std::move(handler)));
 }
 
+void GuardClient::set_kernel_channel(const std::string& service, FileDescriptor channel) {
+  Command command = make_command(service);
+  command.mutable_kernel_channel();
+  command.set_carries_descriptor(true);
+  implementation_->send_gate_command(command,
+                                     std::make_shared<const FileDescriptor>(std::move(channel)));
+}
+
 void GuardClient::set_backend(const std::string& service, const std::optional<Endpoint>& backend,
                               const std::shared_ptr<const SharedFlag>& build_flag,
                               const std::vector<BackendRoute>& routes) {

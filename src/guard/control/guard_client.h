@@ -66,6 +66,11 @@ class GuardClient final : public SessionCapture,
   // service that is removed, or whose protocol changes, loses its connections.
   void configure(const std::vector<GuardServiceSettings>& services, CompletionHandler handler);
 
+  // For a service with DataPath::Kernel: the result of NetworkHooks::attach_service. Until then,
+  // and after the loader has ended, GuardServiceStatus::listen_error is set. For such a service,
+  // routes[i] of set_backend is the port with listener_index i.
+  void set_kernel_channel(const std::string& service, FileDescriptor channel);
+
   void get_status(std::function<void(Result<std::vector<GuardServiceStatus>>)> handler);
 
   void get_recent_sessions(const std::string& service,

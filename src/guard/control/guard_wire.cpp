@@ -72,6 +72,7 @@ guard_wire::ServiceSettings encode_message(const GuardServiceSettings& settings)
     message.set_tls_certificate(settings.tls->certificate);
     message.set_tls_key(settings.tls->key);
   }
+  message.set_is_attached(settings.data_path == DataPath::Kernel);
   message.set_mode(std::string(to_string(settings.mode)));
   message.set_observe_expiry_unix_ms(settings.observe_expiry_unix_ms);
   message.set_gate_policy(std::string(to_string(settings.gate_policy)));
@@ -129,6 +130,7 @@ Result<GuardServiceSettings> decode_message(const guard_wire::ServiceSettings& m
     listener.uses_tls = entry.uses_tls();
     settings.extra_listeners.push_back(std::move(listener));
   }
+  if (message.is_attached()) settings.data_path = DataPath::Kernel;
   if (!message.tls_key().empty()) settings.tls = {message.tls_certificate(), message.tls_key()};
   TOCSIN_RETURN_IF_ERROR(validate_guard_settings(settings));
   return settings;
