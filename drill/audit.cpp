@@ -17,8 +17,8 @@ struct AuditQueue {
 Json select_counters(const Json& status) {
   const Json& service = status.at("services").at(0);
   Json counters;
-  for (const char* key :
-       {"verified_check_count", "refuted_check_count", "inconclusive_check_count"}) {
+  for (const char* key : {"verified_check_count", "refuted_check_count", "unverifiable_check_count",
+                          "inconclusive_check_count"}) {
     counters[key] = service.at(key);
   }
   for (const char* key : {"penalty_count", "handshake_count", "sent_bytes"})

@@ -4,8 +4,6 @@
 
 namespace tocsin::sim {
 
-using overlay::CheckVerdict;
-
 SimulatedHost::SimulatedHost(World& world, const SignedRosters& rosters, HostIndex index,
                              Build build,
                              std::shared_ptr<const hostile::AttackInputs> attack_inputs)
@@ -159,16 +157,16 @@ void SimulatedHost::start_check(overlay::CheckId check_id, const AlertId& /*aler
       cost - idle_cost, costs.check_padding + check_delay_ + idle_cost,
       [this, check_id, alert, exploit, attempt] {
         if (network_.get_time() < replica_repair_time_ || attempt.index < first_attempt_index_) {
-          node_->handle_check_result(check_id, CheckVerdict::Inconclusive, {}, network_.get_time());
+          node_->handle_check_result(check_id, Verdict::Inconclusive, {}, network_.get_time());
         } else if (exploit && exploit->triggers_build(build_) && !is_misconfigured_) {
           derive_filter(*exploit, encode_alert(alert));
-          node_->handle_check_result(check_id, CheckVerdict::Verified,
+          node_->handle_check_result(check_id, Verdict::Verified,
                                      make_claim(build_, exploit->bug_index).bug_id,
                                      network_.get_time());
         } else {
-          node_->handle_check_result(
-              check_id, is_hanging(alert) ? CheckVerdict::Inconclusive : CheckVerdict::Refuted, {},
-              network_.get_time());
+          node_->handle_check_result(check_id,
+                                     is_hanging(alert) ? Verdict::Inconclusive : Verdict::Refuted,
+                                     {}, network_.get_time());
         }
       });
 }

@@ -19,14 +19,6 @@ namespace {
 constexpr Duration kMaxDialDelay = std::chrono::seconds(1);
 constexpr std::string_view kCommitteeFileName = "witnesses";
 
-overlay::CheckVerdict to_overlay_verdict(const CheckResult& result) {
-  if (result.verdict == Verdict::Verified) return overlay::CheckVerdict::Verified;
-  // The overlay repeats an inconclusive check, which would only reach the same limit.
-  return result.verdict == Verdict::Refuted || result.has_reached_replica_limit
-             ? overlay::CheckVerdict::Refuted
-             : overlay::CheckVerdict::Inconclusive;
-}
-
 // Returns the newest roster.
 Result<std::shared_ptr<const Roster>> check_reloaded_config(Config& config, const Config& current,
                                                             const PublicKey& current_key) {
@@ -402,7 +394,7 @@ Bytes Agent::get_self_report(std::size_t max_bytes) { return encode_self_report(
 void Agent::start_check(overlay::CheckId check_id, const AlertId& /*alert_id*/, const Alert& alert,
                         CheckAttempt attempt) {
   const auto report_result = [this, check_id](const CheckResult& result) {
-    node_.handle_check_result(check_id, to_overlay_verdict(result),
+    node_.handle_check_result(check_id, result.verdict,
                               compute_bug_id(result.bug.type, result.bug.code_location),
                               get_current_time());
   };

@@ -112,6 +112,8 @@ Json describe_check_result(const CheckResult& result) {
          {"site", result.bug.code_location},
          {"filter_id", compute_bug_id(result.bug.type, result.bug.code_location).to_hex()}});
   }
+  if (result.gap)
+    description["gap"] = {{"kind", to_string(result.gap->kind)}, {"name", result.gap->name}};
   return description;
 }
 

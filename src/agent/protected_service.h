@@ -158,7 +158,7 @@ class ProtectedService {
   std::vector<std::weak_ptr<std::function<void()>>> abandonment_handlers_;
   bool is_seed_data_outdated_ = false;
   std::string stop_reason_ = "the service has not started";
-  std::array<std::uint64_t, 3> check_counts_{};  // Indexed by Verdict.
+  std::array<std::uint64_t, kVerdictCount> check_counts_{};  // Indexed by Verdict.
   std::list<PendingCheck> pending_checks_;
   std::list<PendingCheck> waiting_checks_;  // For a pool with requested_libraries_.
   std::vector<std::string> requested_libraries_;

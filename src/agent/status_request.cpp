@@ -97,6 +97,7 @@ Json describe_service(const ProtectedService& service, const GuardServiceStatus&
       {"execution_hit_count", service.get_catalog().get_live_enforcement().get_total_hit_count()},
       {"verified_check_count", service.get_check_count(Verdict::Verified)},
       {"refuted_check_count", service.get_check_count(Verdict::Refuted)},
+      {"unverifiable_check_count", service.get_check_count(Verdict::Unverifiable)},
       {"inconclusive_check_count", service.get_check_count(Verdict::Inconclusive)},
       {"worker_count", pool.worker_count},
       {"worker_failure_count", pool.worker_failure_count},
@@ -216,9 +217,9 @@ Json describe_host(const Agent& agent,
   };
   for (const char* key : {"filter_count", "unsaved_filter_count", "verified_check_count"})
     status[key] = sum_over_services(key);
-  status["sandbox_check_count"] = sum_over_services("verified_check_count") +
-                                  sum_over_services("refuted_check_count") +
-                                  sum_over_services("inconclusive_check_count");
+  status["sandbox_check_count"] =
+      sum_over_services("verified_check_count") + sum_over_services("refuted_check_count") +
+      sum_over_services("unverifiable_check_count") + sum_over_services("inconclusive_check_count");
   const std::size_t serving_count =
       std::count_if(services.begin(), services.end(),
                     [](const Json& service) { return service.at("serving").get<bool>(); });

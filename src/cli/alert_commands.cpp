@@ -121,7 +121,7 @@ Result<> print_verdict(const AlertOptions& options, const Result<Json>& result) 
   }));
   const auto verdict = result->at("verdict").get<std::string>();
   if (verdict == to_string(Verdict::Refuted)) throw CLI::RuntimeError(kRefutedExitStatus);
-  if (verdict == to_string(Verdict::Inconclusive)) return make_error("the check was inconclusive");
+  if (verdict != to_string(Verdict::Verified)) return make_error("the check was {}", verdict);
   return {};
 }
 

@@ -48,6 +48,8 @@ constexpr auto kServiceMetrics = std::to_array<MetricDefinition>({
     {"execution_hits_total", "/execution_hit_count", "Exploits stopped inside the live service."},
     {"verified_checks_total", "/verified_check_count", "Alert checks that ended in proof."},
     {"refuted_checks_total", "/refuted_check_count", "Alert checks that ended without proof."},
+    {"unverifiable_checks_total", "/unverifiable_check_count",
+     "Alert checks whose replica lacked a resource."},
     {"inconclusive_checks_total", "/inconclusive_check_count", "Alert checks without a verdict."},
     {"service_crashes_total", "/detector/crash_count", "Crashes of the live service."},
     {"unexplained_crashes_total", "/detector/unexplained_crash_count", "Crashes without an alert."},

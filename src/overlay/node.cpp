@@ -363,7 +363,7 @@ void Node::handle_timer(TimePoint current_time) {
   components_->process_event(current_time, [&] { components_->handle_timer(); });
 }
 
-void Node::handle_check_result(CheckId check_id, CheckVerdict verdict, const BugId& bug_id,
+void Node::handle_check_result(CheckId check_id, Verdict verdict, const BugId& bug_id,
                                TimePoint current_time) {
   Components& node = *components_;
   node.process_event(current_time, [&] {

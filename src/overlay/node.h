@@ -57,7 +57,7 @@ class Node {
 
   // `bug_id` is what the replay proved; it is ignored unless verdict is Verified. A verified alert
   // is forwarded at once.
-  void handle_check_result(CheckId check_id, CheckVerdict verdict, const BugId& bug_id,
+  void handle_check_result(CheckId check_id, Verdict verdict, const BugId& bug_id,
                            TimePoint current_time);
   // Floods an alert that this host proved on the running build. Idempotent.
   void publish_alert(const Claim& claim, Bytes encoded_alert, TimePoint current_time);

@@ -6,6 +6,7 @@
 
 #include "common/digest.h"
 #include "common/time.h"
+#include "common/verdict.h"
 
 namespace tocsin::overlay {
 
@@ -50,7 +51,5 @@ struct VerifiedAlert {
 
 // What the filters of the running build do with an alert's session.
 enum class Coverage : std::uint8_t { None, Screened, Blocked };
-
-enum class CheckVerdict : std::uint8_t { Verified, Refuted, Inconclusive };
 
 }  // namespace tocsin::overlay

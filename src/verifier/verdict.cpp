@@ -1,16 +1,18 @@
 #include "verifier/verdict.h"
 
+#include <array>
+
 namespace tocsin {
 
 std::string_view to_string(Verdict verdict) {
-  switch (verdict) {
-    case Verdict::Verified:
-      return "verified";
-    case Verdict::Refuted:
-      return "refuted";
-    default:
-      return "inconclusive";
-  }
+  constexpr std::array<std::string_view, kVerdictCount> kNames = {"verified", "refuted",
+                                                                  "unverifiable", "inconclusive"};
+  return kNames.at(static_cast<std::size_t>(verdict));
+}
+
+CheckResult make_unverifiable_result(ReplicaGap gap) {
+  return {
+      .verdict = Verdict::Unverifiable, .description = describe_gap(gap), .gap = std::move(gap)};
 }
 
 }  // namespace tocsin

@@ -1,18 +1,15 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
 #include "common/session.h"
+#include "common/verdict.h"
+#include "sandbox/replica_gap.h"
 
 namespace tocsin {
-
-enum class Verdict : std::uint8_t {
-  Verified,
-  Refuted,       // The input ran to completion without proof.
-  Inconclusive,  // A replica failed or reached a limit, or the host is overloaded.
-};
 
 // The arguments of compute_bug_id. See bug_identity.h.
 struct Bug {
@@ -27,10 +24,12 @@ struct CheckResult {
   Verdict verdict = Verdict::Inconclusive;
   Bug bug;                  // Valid if verdict is Verified.
   std::string description;  // Printable ASCII: what was proven, or why nothing was.
-  // The input has used up a ReplicaLimits value. The verdict is Inconclusive, and a retry is
-  // futile.
-  bool has_reached_replica_limit = false;
+  // Unverifiable: what the replica lacked. Verified: set if the proof depends on a substitute.
+  std::optional<ReplicaGap> gap{};
   bool is_hardening_abort = false;  // A stack protector or fortify check gave the proof.
+
+  // The bug is in the code, but only the live service can show that clients reach it.
+  [[nodiscard]] bool is_contained() const { return verdict == Verdict::Verified && gap; }
 };
 
 // How far a check trusts an alert's type and location.
@@ -43,5 +42,6 @@ enum class ClaimMatching : std::uint8_t {
 };
 
 [[nodiscard]] std::string_view to_string(Verdict verdict);
+[[nodiscard]] CheckResult make_unverifiable_result(ReplicaGap gap);
 
 }  // namespace tocsin

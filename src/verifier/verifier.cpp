@@ -87,10 +87,8 @@ Result<Verification> verify_alert(Replayer& replayer, const Alert& alert, ClaimM
   TOCSIN_ASSIGN_OR_RETURN(is_delayed, replayer.may_sleep_hide_violation(verification->observation));
   // The violation may lie just beyond the limit.
   if (is_delayed || replayer.get_statistics().has_reached_replica_limit) {
-    verification->result = {
-        .description = "a replay reached a limit of the replica before any violation: " +
-                       verification->observation.outcome.detail,
-        .has_reached_replica_limit = true};
+    verification->result =
+        make_unverifiable_result({ResourceKind::Limit, verification->observation.outcome.detail});
   }
   return verification;
 }

@@ -16,7 +16,7 @@ constexpr std::size_t kMaxObservedCandidateCount = 2;
 void set_verdict(worker_protocol::Report& report, const CheckResult& result) {
   if (result.verdict == Verdict::Verified) *report.mutable_bug() = encode_bug(result.bug);
   report.set_description(result.description);
-  report.set_has_reached_replica_limit(result.has_reached_replica_limit);
+  if (result.gap) *report.mutable_gap() = encode_gap(*result.gap);
   report.set_is_hardening_abort(result.is_hardening_abort);
 }
 

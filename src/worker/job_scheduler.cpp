@@ -243,7 +243,6 @@ void JobScheduler::finish_attempt(Worker& worker, WorkerReport report, bool is_w
   queue_.finish_job(job);
   job.busy_duration += get_current_time() - worker.last_activity_time;
   if (report.result.check.verdict == Verdict::Inconclusive && !job.is_filter_pending &&
-      !report.result.check.has_reached_replica_limit &&
       prepare_retry(job, report.has_exceeded_budget, is_worker_lost)) {
     enqueue_job(std::move(job));
   } else {

@@ -80,15 +80,20 @@ SelfTestResult decode_self_test(const worker_protocol::SelfTestReport& message, 
 Result<SessionResult> decode_verdict(const worker_protocol::Report& message) {
   SessionResult result{
       .check = {.verdict = Verdict::Refuted, .description = decode_text(message.description())}};
+  if (message.has_gap()) {
+    if (message.gap().kind() >= kResourceKindCount)
+      return make_error("resource kind={} is unknown", message.gap().kind());
+    result.check.gap = {static_cast<ResourceKind>(message.gap().kind()),
+                        decode_text(message.gap().name())};
+  }
   if (message.has_bug()) {
     TOCSIN_ASSIGN_OR_RETURN(bug, decode_bug(message.bug()));
     result.check.verdict = Verdict::Verified;
     result.check.bug = std::move(bug);
     result.script_index = message.script_index();
     result.depends_on_end_of_input = message.depends_on_end_of_input();
-  } else if (message.has_reached_replica_limit()) {
-    result.check.verdict = Verdict::Inconclusive;
-    result.check.has_reached_replica_limit = true;
+  } else if (result.check.gap) {
+    result.check = make_unverifiable_result(*result.check.gap);
   } else {
     result.has_ended_early = message.has_ended_early();
     result.is_faithful = message.is_faithful();
@@ -122,6 +127,13 @@ worker_protocol::Bug encode_bug(const Bug& bug) {
   worker_protocol::Bug message;
   message.set_type(static_cast<std::uint32_t>(bug.type));
   message.set_code_location(bug.code_location);
+  return message;
+}
+
+worker_protocol::ReplicaGap encode_gap(const ReplicaGap& gap) {
+  worker_protocol::ReplicaGap message;
+  message.set_kind(static_cast<std::uint32_t>(gap.kind));
+  message.set_name(gap.name);
   return message;
 }
 

@@ -18,6 +18,7 @@ void encode_scripts(const std::vector<ReplayScript>& scripts, EncodedScripts& ou
 [[nodiscard]] Result<std::vector<ReplayScript>> decode_scripts(const EncodedScripts& encodings);
 
 [[nodiscard]] worker_protocol::Bug encode_bug(const Bug& bug);
+[[nodiscard]] worker_protocol::ReplicaGap encode_gap(const ReplicaGap& gap);
 [[nodiscard]] Result<Bug> decode_bug(const worker_protocol::Bug& message);
 
 // A report whose every field has been validated against its job. Text is printable and bounded.

@@ -114,10 +114,10 @@ class NodeHarness : NetworkEnvironment, HostEnvironment {
     if (part.size() != 1) return check_result(node_.handle_message(sender_, part, time_));
     const auto value = static_cast<std::uint8_t>(part[0]);
     sender_ = 1 + value % 2;
-    const auto verdict = static_cast<CheckVerdict>(value % 3);
+    const auto verdict = static_cast<Verdict>(value % kVerdictCount);
     for (const CheckId check_id : std::exchange(check_ids_, {})) {
       node_.handle_check_result(check_id, verdict, claim_.bug_id, time_);
-      if (verdict == CheckVerdict::Verified) node_.handle_filter_enforced(claim_, time_);
+      if (verdict == Verdict::Verified) node_.handle_filter_enforced(claim_, time_);
     }
     time_ += std::chrono::milliseconds(value * value);
     node_.handle_timer(time_);

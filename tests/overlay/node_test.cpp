@@ -73,7 +73,7 @@ class NodeTest : public testing::Test, public NetworkEnvironment, public HostEnv
     }
   }
 
-  void finish_check(CheckVerdict verdict) {
+  void finish_check(Verdict verdict) {
     node_->handle_check_result(last_check_id_, verdict, claim_.bug_id, time_);
   }
 
@@ -156,7 +156,7 @@ class NodeTest : public testing::Test, public NetworkEnvironment, public HostEnv
 TEST_F(NodeTest, forwards_after_the_proof_and_opens_after_the_filter) {
   ASSERT_TRUE(push_record(1, make_record(1)));
   EXPECT_TRUE(sent_batches_.empty());
-  finish_check(CheckVerdict::Verified);
+  finish_check(Verdict::Verified);
   EXPECT_EQ(sent_batches_.size(), kHostCount - 2);
   advance_time(5s);
   EXPECT_EQ(sent_batches_.size(), kHostCount - 1);
@@ -188,7 +188,7 @@ TEST_F(NodeTest, slow_check_keeps_the_lease_closed_although_other_peers_are_a_qu
   advance_time(10s);
   EXPECT_EQ(lease_deadline_, TimePoint{});
   // Neither a refuted peer nor a later alert prolongs that.
-  finish_check(CheckVerdict::Refuted);
+  finish_check(Verdict::Refuted);
   ASSERT_TRUE(push_record(1, make_record(2)));
   ASSERT_TRUE(push_record(2, make_record(3)));
   advance_time(2s);
@@ -199,7 +199,7 @@ TEST_F(NodeTest, peers_that_proved_the_claim_get_only_a_later_offer) {
   ASSERT_TRUE(push_record(1, make_record(1)));
   ASSERT_TRUE(push_record(2, make_record(2)));
   ASSERT_TRUE(push_record(3, make_record(3, Build::Vulnerable, 1)));
-  finish_check(CheckVerdict::Verified);
+  finish_check(Verdict::Verified);
   EXPECT_EQ(std::exchange(sent_batches_, {}).size(), kHostCount - 3);
   advance_time(2s);
   ASSERT_EQ(sent_batches_.size(), 2);
@@ -210,7 +210,7 @@ TEST_F(NodeTest, repair_follows_every_alert) {
   for (const std::uint32_t bug_index : {0, 1}) {
     const Record record = make_record(bug_index, Build::Vulnerable, bug_index);
     ASSERT_TRUE(push_record(1, record));
-    node_->handle_check_result(last_check_id_, CheckVerdict::Verified, record.claim.bug_id, time_);
+    node_->handle_check_result(last_check_id_, Verdict::Verified, record.claim.bug_id, time_);
     node_->handle_filter_enforced(record.claim, time_);
     sent_batches_.clear();
     advance_time(3s);
@@ -218,10 +218,39 @@ TEST_F(NodeTest, repair_follows_every_alert) {
   }
 }
 
+TEST_F(NodeTest, unverifiable_alert_costs_no_penalty_and_holds_no_gate) {
+  ASSERT_TRUE(push_record(1, make_record(1)));
+  finish_check(Verdict::Unverifiable);
+  ASSERT_TRUE(push_record(2, make_record(1)));
+  advance_time(5s);
+  EXPECT_THAT(checked_variants_, ElementsAre(1));
+  EXPECT_GT(lease_deadline_, time_);
+  EXPECT_EQ(get_status().counters.penalty_count, 0);
+  EXPECT_THAT(get_status().throttled_hosts, ElementsAre());
+
+  node_->handle_replica_change(time_);
+  ASSERT_TRUE(push_record(1, make_record(1)));
+  advance_time(100ms);
+  EXPECT_THAT(checked_variants_, ElementsAre(1, 1));
+}
+
+TEST_F(NodeTest, unverifiable_alerts_spend_the_budget_of_their_sender) {
+  advance_time(5s);
+  std::uint32_t variant = 1;
+  for (int step = 0; step < 200; ++step) {
+    const std::size_t check_count = checked_variants_.size();
+    std::ignore = push_record(1, make_record(variant++));
+    advance_time(100ms);
+    if (checked_variants_.size() > check_count) finish_check(Verdict::Unverifiable);
+  }
+  EXPECT_GE(checked_variants_.size(), 2);
+  EXPECT_LE(checked_variants_.size(), 7);  // The first, and one for each 4 s.
+}
+
 TEST_F(NodeTest, refuted_peer_stays_throttled_after_it_reconnects) {
   advance_time(100ms);
   ASSERT_TRUE(push_record(1, make_record(1)));
-  finish_check(CheckVerdict::Refuted);
+  finish_check(Verdict::Refuted);
   node_->handle_disconnected(1, time_);
   open_link(1);
   ASSERT_TRUE(push_record(1, make_record(2)));
@@ -241,7 +270,7 @@ TEST_F(NodeTest, garbled_copy_and_false_claim_do_not_suppress_the_true_alert) {
   EXPECT_FALSE(push_record(1, garbled));
   EXPECT_THAT(get_status().muted_hosts, ElementsAre(1));
   ASSERT_TRUE(push_record(2, make_record(1, Build::Vulnerable, 99)));
-  finish_check(CheckVerdict::Verified);
+  finish_check(Verdict::Verified);
   EXPECT_EQ(sent_batches_.at(0).records.at(0).claim, claim_);
   EXPECT_THAT(get_status().muted_hosts, ElementsAre(1));
   node_->handle_filter_enforced(claim_, time_);
@@ -257,7 +286,7 @@ TEST_F(NodeTest, penalises_the_origin_of_a_relayed_forgery_and_the_relay_of_a_ba
   EXPECT_FALSE(push_record(1, record, LogKind::Relayed));
   record.signature = "5";
   ASSERT_TRUE(push_record(2, record, LogKind::Relayed));
-  finish_check(CheckVerdict::Refuted);
+  finish_check(Verdict::Refuted);
   EXPECT_THAT(get_status().muted_hosts, ElementsAre(1));
   EXPECT_EQ(get_status().counters.penalty_count, 2);
   expect_throttled_peer(5, /*unthrottled_peer=*/2);
@@ -267,7 +296,7 @@ TEST_F(NodeTest, unsigned_forgery_does_not_use_up_the_check_for_another_build) {
   advance_time(100ms);
   for (HostIndex peer = 1; peer <= 5; ++peer) {
     ASSERT_TRUE(push_record(peer, make_record(peer, Build::LargerBuffer)));
-    finish_check(CheckVerdict::Refuted);
+    finish_check(Verdict::Refuted);
     advance_time(2s);
   }
   EXPECT_EQ(checked_variants_.size(), 5);
@@ -276,10 +305,10 @@ TEST_F(NodeTest, unsigned_forgery_does_not_use_up_the_check_for_another_build) {
 
 TEST_F(NodeTest, closed_host_limits_the_checks_of_a_forger_that_reports_another_build) {
   ASSERT_TRUE(push_record(1, make_record(100)));
-  finish_check(CheckVerdict::Verified);  // The lease stays closed until its filter is enforced.
+  finish_check(Verdict::Verified);  // The lease stays closed until its filter is enforced.
   ASSERT_TRUE(push_record(2, make_record(101, Build::Vulnerable, 1)));
   advance_time(600ms);
-  finish_check(CheckVerdict::Refuted);
+  finish_check(Verdict::Refuted);
   const ServiceBuild build = sim::make_service_build(Build::LargerBuffer);
   ASSERT_TRUE(deliver_message(
       3, Hello{1, {compute_service_keys(build.service, build.build_id)}, {Interest::Flood}}));
@@ -287,7 +316,7 @@ TEST_F(NodeTest, closed_host_limits_the_checks_of_a_forger_that_reports_another_
   checked_variants_.clear();
   for (std::uint32_t variant = 0; variant < 50; ++variant) {
     ASSERT_TRUE(push_record(3, make_record(variant, Build::LargerBuffer)));
-    finish_check(CheckVerdict::Refuted);
+    finish_check(Verdict::Refuted);
     advance_time(30ms);
   }
   ASSERT_NE(get_status().lease_state, LeaseState::Open);
@@ -328,7 +357,7 @@ TEST_F(NodeTest, forgers_that_report_another_build_end_up_sharing_one_budget) {
     Record record = make_record(variant, Build::LargerBuffer);
     record.is_contested = true;
     ASSERT_TRUE(push_record(1 + variant % (kHostCount - 1), record));
-    finish_check(CheckVerdict::Refuted);
+    finish_check(Verdict::Refuted);
     advance_time(50ms);
   }
   // Three checks for each of the eight forgers, a burst of three, and one per 2 s for a minute.
@@ -340,21 +369,21 @@ TEST_F(NodeTest, after_a_forgery_streams_wait_and_alerts_with_two_senders_do_not
   advance_time(100ms);
   ASSERT_TRUE(push_record(1, make_record(1)));
   advance_time(20ms);
-  finish_check(CheckVerdict::Refuted);
+  finish_check(Verdict::Refuted);
   for (const std::uint32_t variant : {2, 3}) ASSERT_TRUE(push_record(2, make_record(variant)));
   ASSERT_TRUE(push_record(3, make_record(4)));
   for (const HostIndex peer : {4, 5}) ASSERT_TRUE(push_record(peer, make_record(5)));
   EXPECT_THAT(checked_variants_, ElementsAre(1, 5));
-  finish_check(CheckVerdict::Refuted);
+  finish_check(Verdict::Refuted);
   advance_time(300ms);
-  finish_check(CheckVerdict::Refuted);
+  finish_check(Verdict::Refuted);
   advance_time(3s);
   EXPECT_THAT(checked_variants_, ElementsAre(1, 5, 4));
 }
 
 TEST_F(NodeTest, catch_up_keeps_the_budget_for_single_alerts_of_unchosen_peers) {
   ASSERT_TRUE(push_record(1, make_record(1)));
-  finish_check(CheckVerdict::Refuted);
+  finish_check(Verdict::Refuted);
   for (HostIndex peer = 2; peer <= 6; ++peer) {
     ASSERT_TRUE(deliver_message(peer, Hello{1, {}, {Interest::Flood}, 1}));
     ASSERT_TRUE(push_record(peer, make_record(std::min(peer, 5U))));
@@ -375,11 +404,11 @@ TEST_F(NodeTest, retries_an_inconclusive_check_a_bounded_number_of_times_without
   ASSERT_TRUE(push_record(1, make_record(1)));
   for (std::uint32_t attempt = 0; attempt < 3; ++attempt) {
     EXPECT_EQ(last_attempt_.index, attempt);
-    finish_check(CheckVerdict::Inconclusive);
+    finish_check(Verdict::Inconclusive);
     advance_time(60ms * (1 << 2 * attempt));
   }
   for (int count = 0; count < 20; ++count) {
-    finish_check(CheckVerdict::Inconclusive);
+    finish_check(Verdict::Inconclusive);
     advance_time(1s);
   }
   EXPECT_EQ(checked_variants_.size(), 4);
@@ -390,7 +419,7 @@ TEST_F(NodeTest, retries_an_inconclusive_check_a_bounded_number_of_times_without
 TEST_F(NodeTest, quarter_of_the_peers_overtakes_a_retry_that_yields_the_cpu) {
   advance_time(100ms);
   for (int count = 0; count < 2; ++count) ASSERT_TRUE(push_record(1, make_record(1)));
-  finish_check(CheckVerdict::Inconclusive);
+  finish_check(Verdict::Inconclusive);
   advance_time(100ms);
   ASSERT_EQ(checked_variants_.size(), 2);
   EXPECT_FALSE(last_attempt_.has_many_senders);
@@ -433,7 +462,7 @@ TEST_F(NodeTest, closed_host_fetches_no_other_copy_during_the_first_check) {
   ASSERT_TRUE(push_record(2, offer));
   advance_time(400ms);
   EXPECT_THAT(asked_peers_, ElementsAre());
-  finish_check(CheckVerdict::Inconclusive);
+  finish_check(Verdict::Inconclusive);
   advance_time(160ms);
   EXPECT_THAT(asked_peers_, ElementsAre(2));
 }
@@ -541,7 +570,7 @@ TEST_F(NodeTest, late_service_catches_up_while_the_other_serves) {
   node_->set_services({other, sim::make_service_build(Build::Vulnerable)}, time_);
   ASSERT_TRUE(push_record(1, make_record(1)));
   for (const bool is_verified : {false, true}) {
-    if (is_verified) finish_check(CheckVerdict::Verified);
+    if (is_verified) finish_check(Verdict::Verified);
     advance_time(11s);
     EXPECT_GT(lease_deadline_, time_);
     EXPECT_THAT(closed_services_, ElementsAre(claim_.service));
@@ -572,7 +601,7 @@ TEST_F(NodeTest, sandbox_failure_of_one_service_does_not_delay_the_senders_other
         1,
         {.alert_id = compute_alert_id(encoding), .claim = {"other"}, .encoded_alert = encoding}));
     for (int count = 0; count < 4; ++count) {
-      finish_check(CheckVerdict::Inconclusive);
+      finish_check(Verdict::Inconclusive);
       advance_time(1s);
     }
   }

@@ -536,11 +536,10 @@ def test_patch_that_stalls_an_old_alert_does_not_keep_the_service_closed(
     host.wait_until_serving()
     # Unlike a timeout, which the overlay tries 16 times, a limit is not retried.
     assert host.get_service_status()["inconclusive_check_count"] < 16
-    assert "a limit of the replica" in submit_alert(host, b"A" * 80, BUFFER_OVERFLOW)
+    assert "reaches limit" in submit_alert(host, b"A" * 80, BUFFER_OVERFLOW)
     assert run_session(host.port, b"box") == [b"OK"]
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="see Known issues in README.md")
 def test_replica_limit_is_not_charged_to_the_sender_of_a_true_alert(start_toy):
     delayed_overflow = "usleep(400000);memcpy(label,line,length);puts(label)"
     origin, host = start_toy("tarpit.c", f"-DDELAY={delayed_overflow}", host_count=2)
@@ -548,9 +547,7 @@ def test_replica_limit_is_not_charged_to_the_sender_of_a_true_alert(start_toy):
     host.run("config", "reload")
     wait_for_service(host, lambda status: status["can_verify"])
     submit_alert(origin, b"A" * 80, BUFFER_OVERFLOW)
-    wait_for_service(host, lambda status: status["inconclusive_check_count"] > 0)
-    with contextlib.suppress(TimeoutError):
-        wait_until(lambda: host.get_status()["overlay"]["penalty_count"], timeout=10)
+    wait_for_service(host, lambda status: status["unverifiable_check_count"] > 0)
     assert host.get_status()["overlay"]["penalty_count"] == 0
 
 

@@ -1,4 +1,4 @@
-"""A long sleep leaves a replay inconclusive only if a violation or the reply follows it."""
+"""A long sleep leaves a replay unverifiable only if a violation or the reply follows it."""
 
 import signal
 import time
@@ -26,7 +26,7 @@ def test_request_that_starts_a_sleeping_thread_is_served_after_an_alert(start_to
     "flags, expected",
     [
         ("-DSLEEP_COUNT=-1", "refuted"),
-        ("-DSLEEP_COUNT=3 -DLATE_ACTION=print_label", "a limit of the replica"),
+        ("-DSLEEP_COUNT=3 -DLATE_ACTION=print_label", "reaches limit"),
     ],
 )
 def test_alert_is_refuted_only_if_no_violation_follows_a_sleep(start_toy, flags, expected):
@@ -38,7 +38,7 @@ def test_alert_is_refuted_only_if_no_violation_follows_a_sleep(start_toy, flags,
 def test_injection_behind_a_due_time_is_not_refuted(start_toy, function):
     flags = f"-DSLEEP_COUNT=-1 -DREAD_CLOCK={function} -DLATE_ACTION=print_label"
     (host,) = start_toy("lazy_thread.c", flags)
-    assert "a limit of the replica" in submit_alert(host, b"REPORT " + TRIGGERS["print_label"])
+    assert "reaches limit" in submit_alert(host, b"REPORT " + TRIGGERS["print_label"])
 
 
 REPEATED_NAME = b"inertmissingtool " * 8
@@ -49,7 +49,7 @@ def test_repeated_name_does_not_refute_an_injection_behind_a_due_time(start_toy,
     flags = f"-DSLEEP_COUNT=-1 -DREAD_CLOCK=read_time -DLATE_ACTION={action}"
     (host,) = start_toy("lazy_thread.c", flags)
     request = b"REPORT " + REPEATED_NAME + TRIGGERS["print_label"]
-    assert "a limit of the replica" in submit_alert(host, request)
+    assert "reaches limit" in submit_alert(host, request)
 
 
 @pytest.mark.parametrize(
@@ -129,4 +129,4 @@ def test_screening_passes_requests_that_start_a_job_that_catches_up_each_minute(
 
 def test_job_that_catches_up_does_not_hide_the_injection_of_another_thread(start_toy):
     (host,) = start_toy("minutely_job.c", "-DPRINTS_LATER")
-    assert "a limit of the replica" in submit_alert(host, TRIGGERS["print_label"])
+    assert "reaches limit" in submit_alert(host, TRIGGERS["print_label"])

@@ -76,8 +76,8 @@ TEST_P(FreightCheck, refutes_plain_crash_under_every_type) {
 
 TEST_P(FreightCheck, reports_the_replica_limit_for_input_that_hangs) {
   const CheckResult result = fixture.check_alert(make_forged_alert(freight::build_hang_request()));
-  EXPECT_TRUE(has_verdict(result, Verdict::Inconclusive));
-  EXPECT_TRUE(result.has_reached_replica_limit);
+  EXPECT_TRUE(has_verdict(result, Verdict::Unverifiable));
+  EXPECT_EQ(result.gap.value_or(ReplicaGap()).kind, ResourceKind::Limit);
 }
 
 TEST_P(FreightCheck, accepts_wrong_location_or_type_only_from_another_build) {

@@ -57,13 +57,14 @@ struct Account {
   // Claims for the running build that did not reproduce. Its environment or data may differ here.
   RecentCount false_claim_count;
   TimePoint throttle_end_time = kDistantPast;
+  RecentCount unverifiable_count;  // For the running build. It selects a budget, and is no penalty.
   RecentCount inconclusive_count;  // Not proof of a lie; it lowers priority and spaces out checks.
   TimePoint next_check_time = kDistantPast;
   RecentCount other_build_refutation_count;
   RecentCount relay_count;
 
   void discard_check_failures() {
-    false_claim_count = inconclusive_count = other_build_refutation_count = {};
+    false_claim_count = unverifiable_count = inconclusive_count = other_build_refutation_count = {};
     throttle_end_time = next_check_time = kDistantPast;
   }
 

@@ -40,7 +40,7 @@ CheckScheduler::CheckScheduler(Context& context, Handlers handlers)
 bool CheckScheduler::needs_alert(const Record& offer) const {
   if (context_.find_service(offer.claim.service) == nullptr ||
       verdicts_.is_verified(compute_alert_key(offer.alert_id)) ||
-      verdicts_.get_history(offer.alert_id).is_refuted) {
+      verdicts_.get_history(offer.alert_id).is_unproven) {
     return false;
   }
   // The filter for a claim screens every input that could reach its bug.
@@ -91,7 +91,7 @@ bool CheckScheduler::submit_alert(const Record& record, Alert alert, AlertSource
   return true;
 }
 
-std::optional<Record> CheckScheduler::finish_check(CheckId check_id, CheckVerdict verdict,
+std::optional<Record> CheckScheduler::finish_check(CheckId check_id, Verdict verdict,
                                                    const BugId& bug_id) {
   const auto found =
       std::find_if(running_checks_.begin(), running_checks_.end(),
@@ -103,23 +103,23 @@ std::optional<Record> CheckScheduler::finish_check(CheckId check_id, CheckVerdic
   entry.is_running = false;
   schedule_run();
   // The host ends a check without a proof when it discards its replicas, so a proof is current.
-  if (check.is_obsolete && (verdict != CheckVerdict::Verified ||
-                            context_.find_service(entry.alert.service) == nullptr)) {
+  if (check.is_obsolete &&
+      (verdict != Verdict::Verified || context_.find_service(entry.alert.service) == nullptr)) {
     return std::nullopt;
   }
 
   entry.was_deferred = false;
   const Duration duration = get_time() - check.start_time;
   const Claim& claim = entry.record.claim;
-  if (verdict == CheckVerdict::Inconclusive && has_sandbox_failure(entry)) {
+  if (verdict == Verdict::Inconclusive && has_sandbox_failure(entry)) {
     budgets_.return_token(check.budget, context_.get_account(entry.record.origin_id));
     service_states_[claim.service].next_probe_time = get_time() + kSandboxProbeInterval;
     return std::nullopt;
   }
   if (is_expedited(claim.service)) record_progress(entry);
-  if (verdict != CheckVerdict::Inconclusive && count_attempts(entry) == 0)
+  if (verdict != Verdict::Inconclusive && count_attempts(entry) == 0)
     recent_check_duration_ = std::max(recent_check_duration_ / 2, duration);
-  if (verdict != CheckVerdict::Verified) {
+  if (verdict != Verdict::Verified) {
     record_failed_check(entry, verdict, duration);
     return std::nullopt;
   }
@@ -284,7 +284,7 @@ void CheckScheduler::remove_resolved_alerts() {
     // The alert was slow, and did not hang.
     if (removed.was_inconclusive &&
         (verdicts_.is_verified(compute_alert_key(removed.record.alert_id)) ||
-         verdicts_.get_history(removed.record.alert_id).is_refuted)) {
+         verdicts_.get_history(removed.record.alert_id).is_unproven)) {
       Account& account = context_.get_account(removed.record.origin_id);
       account.inconclusive_count = {};
       account.next_check_time = kDistantPast;
@@ -305,7 +305,7 @@ CheckScheduler::Disposition CheckScheduler::classify_alert(QueuedAlert& entry) {
   const Record& record = entry.record;
   if (context_.find_service(record.claim.service) == nullptr) return Disposition::Drop;
   const VerdictTable::History history = verdicts_.get_history(record.alert_id);
-  if (verdicts_.is_verified(compute_alert_key(record.alert_id)) || history.is_refuted ||
+  if (verdicts_.is_verified(compute_alert_key(record.alert_id)) || history.is_unproven ||
       (history.inconclusive_count >= kMaxAttemptCount && !blocks_opening(entry))) {
     ++context_.counters.duplicate_alert_count;
     return Disposition::Drop;
@@ -527,8 +527,9 @@ CheckBudget CheckScheduler::select_budget(const QueuedAlert& entry, const Accoun
 // An honest peer's alerts are refuted if only this host's environment or data hides their bugs.
 std::optional<CheckBudget> CheckScheduler::select_second_chance_budget(
     const QueuedAlert& entry, const Account& account) const {
-  const std::uint32_t false_claim_count = account.false_claim_count.get_count(get_time());
-  if (false_claim_count == 0 || false_claim_count != count_wasted_checks(account) ||
+  const std::uint32_t unproven_count = account.false_claim_count.get_count(get_time()) +
+                                       account.unverifiable_count.get_count(get_time());
+  if (unproven_count == 0 || unproven_count != count_wasted_checks(account) ||
       entry.source != AlertSource::ChosenPeer || entry.repeats_claim) {
     return std::nullopt;
   }
@@ -581,6 +582,7 @@ bool CheckScheduler::has_several_senders(const QueuedAlert& entry) const {
 std::uint32_t CheckScheduler::count_wasted_checks(const Account& account) const {
   return account.penalty_count.get_count(get_time()) +
          account.false_claim_count.get_count(get_time()) +
+         account.unverifiable_count.get_count(get_time()) +
          account.inconclusive_count.get_count(get_time());
 }
 
@@ -593,8 +595,7 @@ void CheckScheduler::record_progress(const QueuedAlert& entry) {
   }
 }
 
-void CheckScheduler::record_failed_check(QueuedAlert& entry, CheckVerdict verdict,
-                                         Duration duration) {
+void CheckScheduler::record_failed_check(QueuedAlert& entry, Verdict verdict, Duration duration) {
   if (context_.runs_claimed_build(entry.record.claim) &&
       !has_wasted_checks(entry.record.origin_id)) {
     budgets_.record_first_wasted_check();
@@ -602,13 +603,13 @@ void CheckScheduler::record_failed_check(QueuedAlert& entry, CheckVerdict verdic
         get_time() + std::min(kSingleSenderDelayFactor * duration, kMaxSingleSenderDelay);
   }
   const bool is_open = context_.is_service_open(entry.alert.service);
-  if (is_open || verdict == CheckVerdict::Inconclusive) {
+  if (is_open || verdict == Verdict::Inconclusive) {
     auto& budget = service_states_[entry.alert.service].deferred_budget;
     static_cast<void>(budget.try_take_tokens(get_time()));
   }
-  if (verdict == CheckVerdict::Inconclusive) return record_inconclusive_check(entry, duration);
+  if (verdict == Verdict::Inconclusive) return record_inconclusive_check(entry, duration);
   if (!is_open) ++fruitless_check_count_;
-  record_refutation(entry);
+  record_unproven_alert(entry, verdict);
 }
 
 void CheckScheduler::record_proof(const RunningCheck& check, const Claim& proven_claim) {
@@ -628,12 +629,17 @@ void CheckScheduler::record_proof(const RunningCheck& check, const Claim& proven
   if (claim_key != entry.claim_key) record_false_claim(entry);
 }
 
-void CheckScheduler::record_refutation(const QueuedAlert& entry) {
-  verdicts_.edit_history(entry.record.alert_id).is_refuted = true;
-  if (context_.runs_claimed_build(entry.record.claim)) {
+void CheckScheduler::record_unproven_alert(const QueuedAlert& entry, Verdict verdict) {
+  verdicts_.edit_history(entry.record.alert_id).is_unproven = true;
+  Account& account = context_.get_account(entry.record.origin_id);
+  if (!context_.runs_claimed_build(entry.record.claim)) {
+    account.other_build_refutation_count.add_event(get_time());
+  } else if (verdict == Verdict::Refuted) {
     record_false_claim(entry);
   } else {
-    context_.get_account(entry.record.origin_id).other_build_refutation_count.add_event(get_time());
+    // A forger can choose this verdict too, so it spends the sender's budget without a penalty.
+    account.unverifiable_count.add_event(get_time());
+    record_possible_forgery();
   }
 }
 
@@ -666,6 +672,10 @@ void CheckScheduler::record_false_claim(const QueuedAlert& entry) {
   Account& account = context_.get_account(entry.record.origin_id);
   account.throttle_end_time =
       get_time() + compute_penalty_duration(account.false_claim_count.add_event(get_time()));
+  record_possible_forgery();
+}
+
+void CheckScheduler::record_possible_forgery() {
   if (false_claim_count_.add_event(get_time()) == 0) budgets_.remove_bursts();
   forgery_count_.add_event(get_time());
 }

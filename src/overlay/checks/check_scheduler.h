@@ -48,7 +48,7 @@ class CheckScheduler : public Component {
   [[nodiscard]] bool submit_alert(const Record& record, Alert alert, AlertSource source,
                                   bool is_relayed_onward);
   // Returns the alert with the claim that it proved, or std::nullopt without proof.
-  [[nodiscard]] std::optional<Record> finish_check(CheckId check_id, CheckVerdict verdict,
+  [[nodiscard]] std::optional<Record> finish_check(CheckId check_id, Verdict verdict,
                                                    const BugId& bug_id);
 
   void add_stored_alert(const AlertId& alert_id, const Claim& claim, std::uint64_t claim_key);
@@ -73,9 +73,9 @@ class CheckScheduler : public Component {
   // True if a peer's checks are rate-limited whatever it claims, and its share of the queue is
   // full.
   [[nodiscard]] bool is_suspended(const Record& record, AlertSource source) const;
-  // True once an alert for this build was refuted, any alert has hung in every immediate attempt,
-  // or 64 checks since the closure have found no new bug. That bounds what forgers cost a closed
-  // host.
+  // True once an alert for this build was left unproven, any alert has hung in every immediate
+  // attempt, or 64 checks since the closure have found no new bug. That bounds what forgers cost a
+  // closed host.
   [[nodiscard]] bool suspects_liars() const;
   // True if an alert for the closed service has no verdict. Once suspects_liars(), only alerts
   // count that arrived by `max_arrival_time` and need not wait for a budget.
@@ -146,11 +146,12 @@ class CheckScheduler : public Component {
   [[nodiscard]] bool has_several_senders(const QueuedAlert& entry) const;
   [[nodiscard]] std::uint32_t count_wasted_checks(const Account& account) const;
   void record_progress(const QueuedAlert& entry);
-  void record_failed_check(QueuedAlert& entry, CheckVerdict verdict, Duration duration);
+  void record_failed_check(QueuedAlert& entry, Verdict verdict, Duration duration);
   void record_proof(const RunningCheck& check, const Claim& proven_claim);
-  void record_refutation(const QueuedAlert& entry);
+  void record_unproven_alert(const QueuedAlert& entry, Verdict verdict);
   void record_inconclusive_check(QueuedAlert& entry, Duration duration);
   void record_false_claim(const QueuedAlert& entry);
+  void record_possible_forgery();
 
   Handlers handlers_;
   CheckQueue queue_;

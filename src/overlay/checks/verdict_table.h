@@ -12,14 +12,14 @@ namespace tocsin::overlay {
 class VerdictTable {
  public:
   struct History {
-    bool is_refuted = false;
+    bool is_unproven = false;  // Refuted or Unverifiable.
     std::uint32_t inconclusive_count = 0;
   };
 
   explicit VerdictTable(const Context& context) : context_(context) {}
 
   void add_proof(const AlertId& alert_id, const Claim& claim);
-  // The alert was refuted or a filter covers it, or this host has stopped retrying it.
+  // The alert is unproven or a filter covers it, or this host has stopped retrying it.
   void mark_as_resolved(const AlertId& alert_id, std::uint64_t claim_key);
   void mark_as_deferred(const AlertId& alert_id) {
     deferred_keys_[compute_alert_key(alert_id)] = true;
