@@ -27,7 +27,7 @@ constexpr auto kHostMetrics = std::to_array<MetricDefinition>({
     {"directives", "/directives", "Unexpired directives for this host's site."},
     {"peers", "/peer_count", "Connected peers."},
     {"roster_version", "/roster_version", "Version of the roster in use."},
-    {"key_cloned", "/key_cloned", "1 if most peers report another agent with this host's key."},
+    {"key_cloned", "/key_cloned", "1 if this agent is a clone: another holds its key."},
     {"store_failures_total", "/store_failure_count", "Failed commits to the store."},
     {"lease_lapses_total", "/lease/lapse_count", "Losses of contact with the fleet."},
     {"queued_alerts", "/overlay/queued_alert_count", "Alerts in the overlay's queues."},

@@ -9,11 +9,11 @@
 namespace tocsin {
 namespace {
 
-constexpr std::size_t kSenderBytes = 8;
 constexpr std::size_t kNonceBytes = crypto_aead_chacha20poly1305_ietf_NPUBBYTES;
-constexpr std::size_t kHeaderBytes = kSenderBytes + kNonceBytes;
+constexpr std::size_t kHeaderBytes = DatagramCipher::kSenderBytes + kNonceBytes;
 constexpr std::size_t kTagBytes = crypto_aead_chacha20poly1305_ietf_ABYTES;
 constexpr ByteView kKeyLabel = "tocsin datagram key 1";
+constexpr ByteView kOwnMacLabel = "tocsin own message 1";
 
 const unsigned char* get_data(ByteView bytes) {
   return reinterpret_cast<const unsigned char*>(bytes.data());
@@ -38,7 +38,7 @@ Result<DatagramCipher> DatagramCipher::create(const PrivateKey& host_key,
   DatagramCipher cipher;
   crypto_sign_ed25519_sk_to_curve25519(cipher.secret_key_.data(), signing_key.data());
   sodium_memzero(signing_key.data(), signing_key.size());
-  randombytes_buf(cipher.nonce_.data(), cipher.nonce_.size());
+  cipher.restart_stream();
   cipher.roster_ = std::move(roster);
   cipher.public_key_ = host_key.get_public_key().get_bytes();
   cipher.sender_field_ = host_key.get_public_key().get_bytes().substr(0, kSenderBytes);
@@ -69,11 +69,10 @@ bool DatagramCipher::open_datagram(HostIndex sender, ByteView datagram, Bytes& p
   PeerState& state = get_peer_state(sender);
   if (!open_with_key(state.key, kSenderBytes, datagram, payload)) return false;
   // sodium_increment() counts in little-endian order.
-  Bytes nonce(datagram.substr(kSenderBytes, kNonceBytes));
-  std::ranges::reverse(nonce);
-  return state.replay_window.try_add_nonce(
-      load_big_endian<std::uint64_t>(nonce),
-      load_big_endian<std::uint32_t>(ByteView(nonce).substr(sizeof(std::uint64_t))));
+  Bytes counter(datagram.substr(kSenderBytes, sizeof(std::uint32_t)));
+  std::ranges::reverse(counter);
+  return state.replay_window.try_add_nonce(get_stream_id(datagram),
+                                           load_big_endian<std::uint32_t>(counter));
 }
 
 bool DatagramCipher::seal_introduction(ByteView peer_key, ByteView payload, Bytes& output) {
@@ -96,6 +95,25 @@ std::optional<ByteView> DatagramCipher::find_introduced_key(ByteView datagram) c
     return std::nullopt;
   }
   return datagram.substr(0, kPublicKeyBytes);
+}
+
+std::uint64_t DatagramCipher::get_stream_id(ByteView datagram) {
+  return load_big_endian<std::uint64_t>(datagram.substr(kSenderBytes + sizeof(std::uint32_t)));
+}
+
+void DatagramCipher::restart_stream() { randombytes_buf(nonce_.data(), nonce_.size()); }
+
+Bytes DatagramCipher::compute_own_mac(ByteView message) const {
+  const Bytes input = Bytes(kOwnMacLabel).append(message);
+  Bytes mac;
+  crypto_generichash(extend_bytes(mac, kTagBytes), kTagBytes, get_data(input), input.size(),
+                     secret_key_.data(), secret_key_.size());
+  return mac;
+}
+
+bool DatagramCipher::verify_own_mac(ByteView message, ByteView mac) const {
+  return mac.size() == kTagBytes &&
+         sodium_memcmp(compute_own_mac(message).data(), mac.data(), kTagBytes) == 0;
 }
 
 DatagramCipher::PeerState& DatagramCipher::get_peer_state(HostIndex peer) {

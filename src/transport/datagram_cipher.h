@@ -25,6 +25,8 @@ namespace tocsin {
 // kept while the peer is in the roster, so junk can cause at most one derivation for each host.
 class DatagramCipher {
  public:
+  static constexpr std::size_t kSenderBytes = 8;
+
   [[nodiscard]] static Result<DatagramCipher> create(const PrivateKey& host_key,
                                                      std::shared_ptr<const Roster> roster);
 
@@ -50,6 +52,15 @@ class DatagramCipher {
   [[nodiscard]] bool open_introduction(ByteView datagram, Bytes& payload);
   [[nodiscard]] bool has_cached_key(ByteView peer_key) const;
   [[nodiscard]] std::optional<ByteView> find_introduced_key(ByteView datagram) const;
+
+  // Identifies the process that sealed `datagram`. Requires a result of find_sender(datagram).
+  [[nodiscard]] static std::uint64_t get_stream_id(ByteView datagram);
+  // Draws a new nonce. A copy of this process's memory would otherwise repeat this one's.
+  void restart_stream();
+  [[nodiscard]] ByteView get_sender_field() const { return sender_field_; }
+  // 16 bytes that only a holder of this host's key can compute.
+  [[nodiscard]] Bytes compute_own_mac(ByteView message) const;
+  [[nodiscard]] bool verify_own_mac(ByteView message, ByteView mac) const;
 
  private:
   using Key = std::array<unsigned char, 32>;

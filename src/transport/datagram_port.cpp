@@ -6,6 +6,7 @@
 #include "platform/clock.h"
 #include "platform/peer_socket.h"
 #include "transport/link_pool.h"
+#include "transport/source_address.h"
 
 namespace tocsin {
 namespace {
@@ -13,6 +14,11 @@ namespace {
 constexpr char kPlainType = 1;
 constexpr char kSealedType = 2;
 constexpr char kIntroductionType = 3;
+constexpr char kInvitationType = 4;
+constexpr char kCloneMessageType = 5;
+// The type byte is not authenticated. No other sealed payload starts with 0xff.
+constexpr ByteView kInvitationPayload = "\xff invitation";
+constexpr Duration kAddressCheckInterval = std::chrono::seconds(5);
 constexpr int kMaxBatchSize = 64;
 constexpr Duration kUnlistedSourceRetention = std::chrono::minutes(3);
 constexpr int kSocketBufferBytes = 1 << 20;  // The kernel may grant less.
@@ -27,9 +33,11 @@ std::optional<asio::ip::udp::endpoint> parse_socket_address(const Endpoint& endp
 }  // namespace
 
 DatagramPort::DatagramPort(asio::io_context& io_context, DatagramCipher cipher, std::uint8_t dscp,
-                           DatagramHandler handler, std::function<void(Bytes)> on_roster)
+                           DatagramHandler handler, std::function<void(Bytes)> on_roster,
+                           std::function<void()> on_clone)
     : io_context_(io_context),
       cipher_(std::move(cipher)),
+      on_clone_(std::move(on_clone)),
       dscp_(dscp),
       handler_(std::move(handler)) {
   RosterTransfer::Handlers handlers{
@@ -48,23 +56,51 @@ DatagramPort::DatagramPort(asio::io_context& io_context, DatagramCipher cipher, 
 }
 
 Result<> DatagramPort::start_listening(const Endpoint& endpoint) {
-  const std::error_code error =
-      open_socket({asio::ip::make_address(endpoint.address), endpoint.port});
-  if (!error) return {};
-  return make_error("cannot listen for peers' UDP datagrams on listen=\"{}\": {}",
-                    to_string(endpoint), error.message());
+  const SocketAddress address(asio::ip::make_address(endpoint.address), endpoint.port);
+  if (const std::error_code error = open_socket(address)) {
+    return make_error("cannot listen for peers' UDP datagrams on listen=\"{}\": {}",
+                      to_string(endpoint), error.message());
+  }
+  listen_address_ = address;
+  check_enrolled_address();
+  return {};
 }
 
 void DatagramPort::set_roster(std::shared_ptr<const Roster> roster) {
   unlisted_sources_.clear();
   cipher_.set_roster(std::move(roster));
   apply_roster();
+  check_enrolled_address();
 }
 
 void DatagramPort::apply_roster() {
   roster_transfer_->set_roster(cipher_.share_roster(), cipher_.find_self());
   roaming_budget_.reset();
-  if (const auto self = cipher_.find_self()) roaming_budget_.emplace(cipher_.get_roster(), *self);
+  clone_broker_.reset();
+  if (const auto self = cipher_.find_self()) {
+    roaming_budget_.emplace(cipher_.get_roster(), *self);
+    clone_broker_.emplace(cipher_.get_roster(), *self);
+  }
+}
+
+void DatagramPort::check_enrolled_address() {
+  const auto self = cipher_.find_self();
+  const auto enrolled =
+      self ? parse_socket_address(cipher_.get_roster().get_host(*self).address) : std::nullopt;
+  source_override_.reset();
+  if (enrolled && listen_address_.address().is_unspecified() &&
+      is_active_local_address(enrolled->address())) {
+    source_override_ = enrolled->address();
+  }
+  has_enrolled_address_ = enrolled == SocketAddress(get_source_address(), listen_address_.port());
+  if (!enrolled || *enrolled == listen_address_) return;
+
+  if (!has_enrolled_address_)
+    send_clone_message(clone_probe_.make_probe(false, get_current_time()), *enrolled);
+  address_timer_.expires_after(kAddressCheckInterval);
+  address_timer_.async_wait([weak_self = weak_from_this()](const std::error_code& error) {
+    if (const auto port = weak_self.lock(); port && !error) port->check_enrolled_address();
+  });
 }
 
 void DatagramPort::send_datagram(HostIndex peer, const std::optional<Endpoint>& observed_address,
@@ -109,9 +145,15 @@ void DatagramPort::send_output_to_unlisted(HostIndex peer, const SocketAddress& 
 
 void DatagramPort::send_output(const SocketAddress& destination) {
   if (get_socket(destination) == nullptr && open_socket({destination.protocol(), 0})) return;
+  Socket& socket = *get_socket(destination);
+  // The address may have been removed since its last check.
+  if (source_override_ && source_override_->is_v4() == destination.address().is_v4() &&
+      send_datagram_from(socket, *source_override_, destination, output_)) {
+    counters_.sent_bytes += output_.size();
+    return;
+  }
   std::error_code error;
-  counters_.sent_bytes +=
-      get_socket(destination)->send_to(asio::buffer(output_), destination, 0, error);
+  counters_.sent_bytes += socket.send_to(asio::buffer(output_), destination, 0, error);
 }
 
 DatagramPort::Socket*& DatagramPort::get_socket(const SocketAddress& address) {
@@ -171,12 +213,15 @@ bool DatagramPort::dispatch_datagram(ByteView datagram, const SocketAddress& sou
   if (datagram.size() < 2) return false;
   const ByteView body = datagram.substr(1);
   if (datagram[0] == kIntroductionType) return dispatch_introduction(body, source);
+  if (datagram[0] == kCloneMessageType) return dispatch_clone_message(body, source);
   if (!handler_) return false;
   if (datagram[0] == kPlainType && body.size() <= kMaxDatagramBytes) {
     handler_(std::nullopt, body);
     return true;
   }
-  const auto sender = datagram[0] == kSealedType ? cipher_.find_sender(body) : std::nullopt;
+  const bool is_invitation = datagram[0] == kInvitationType;
+  const auto sender =
+      datagram[0] == kSealedType || is_invitation ? cipher_.find_sender(body) : std::nullopt;
   if (!sender) return false;
   const TimePoint current_time = get_current_time();
   const Endpoint listed_address = cipher_.get_roster().get_host(*sender).address;
@@ -189,6 +234,16 @@ bool DatagramPort::dispatch_datagram(ByteView datagram, const SocketAddress& sou
   if (!has_key || !cipher_.open_datagram(*sender, body, payload_) ||
       payload_.size() > kMaxDatagramBytes) {
     return false;
+  }
+  if (is_invitation) {
+    if (payload_ != kInvitationPayload) return false;
+    send_clone_message(clone_probe_.make_probe(has_enrolled_address_, current_time), source);
+    return true;
+  }
+  if (clone_broker_) {
+    const std::uint64_t stream_id = DatagramCipher::get_stream_id(body);
+    if (const auto other = clone_broker_->record_sender(*sender, stream_id, source, current_time))
+      invite_clones(*sender, *other, source);
   }
   if (is_listed) {
     unlisted_sources_.erase(*sender);
@@ -207,6 +262,38 @@ bool DatagramPort::dispatch_introduction(ByteView body, const SocketAddress& sou
           other_source_budget_.try_take_tokens(get_current_time())) &&
          cipher_.open_introduction(body, payload_) &&
          roster_transfer_->handle_message(*key, source, payload_);
+}
+
+bool DatagramPort::dispatch_clone_message(ByteView body, const SocketAddress& source) {
+  if (body.size() != CloneProbe::kMessageBytes) return false;
+  const TimePoint current_time = get_current_time();
+  if (const auto peer = cipher_.find_sender(body)) {
+    const auto destination =
+        clone_broker_ ? clone_broker_->route_message(*peer, source, current_time) : std::nullopt;
+    if (destination) send_clone_message(body, *destination);
+    return destination.has_value();
+  }
+  const bool had_clone = find_clone(current_time).has_value();
+  const auto outcome = clone_probe_.handle_message(body, has_enrolled_address_, current_time);
+  if (!outcome.reply.empty()) send_clone_message(outcome.reply, source);
+  if (outcome.is_proof && !had_clone) {
+    cipher_.restart_stream();
+    if (on_clone_) on_clone_();
+  }
+  return outcome.is_authentic;
+}
+
+void DatagramPort::invite_clones(HostIndex peer, const SocketAddress& first,
+                                 const SocketAddress& second) {
+  output_.assign(1, kInvitationType);
+  if (!cipher_.seal_payload(peer, kInvitationPayload, output_)) return;
+  send_output(first);
+  send_output(second);
+}
+
+void DatagramPort::send_clone_message(ByteView message, const SocketAddress& destination) {
+  output_.assign(1, kCloneMessageType).append(message);
+  send_output(destination);
 }
 
 }  // namespace tocsin

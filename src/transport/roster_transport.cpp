@@ -11,10 +11,6 @@
 namespace tocsin {
 namespace {
 
-constexpr std::string_view kClonedKeyWarning =
-    "cloned key: most peers report that another live agent uses this host's key. On the clone, "
-    "delete the key file, run `tocsin key generate` and enrol the new key";
-
 void discard_link(LinkPointer& link) {
   if (link) {
     std::exchange(link, nullptr)->close_link();
@@ -64,9 +60,9 @@ RosterTransport::RosterTransport(asio::io_context& io_context, std::shared_ptr<L
       handlers_(std::move(handlers)),
       own_hello_{.incarnation = generate_random_uint64()},
       link_pool_(io_context, context_),
-      datagram_port_(std::make_shared<DatagramPort>(io_context, std::move(cipher),
-                                                    context_->limits.dscp, handlers_.on_datagram,
-                                                    handlers_.on_roster)) {
+      datagram_port_(std::make_shared<DatagramPort>(
+          io_context, std::move(cipher), context_->limits.dscp, handlers_.on_datagram,
+          handlers_.on_roster, [this] { report_warning(describe_clone()); })) {
   own_hello_.roster = identify_roster(*roster_);
   context_->owner = this;
 }
@@ -90,7 +86,7 @@ void RosterTransport::connect_peer(HostIndex index) {
     peer.dial->fail_link(LinkFailureType::Network,
                          "not dialled: the peer has a link to another agent with this host's key");
   } else if (peer.dial->is_open()) {
-    peer.dial->start_dial(link_pool_.get_listen_endpoint().address());
+    peer.dial->start_dial(datagram_port_->get_source_address());
   }
 }
 
@@ -165,10 +161,11 @@ TransportStatus RosterTransport::get_status() const {
   TransportStatus status = context_->counters;
   status.link_count = list_connected_peers().size();
   status.datagrams = datagram_port_->get_counters();
-  status.is_key_cloned = count_clone_reports() > status.link_count;
+  status.is_key_cloned = is_clone();
   status.recent_warnings = warning_log_.list_recent_warnings(current_time);
-  if (status.is_key_cloned && std::ranges::count(status.recent_warnings, kClonedKeyWarning) == 0)
-    status.recent_warnings.emplace_back(kClonedKeyWarning);
+  if (std::string warning = describe_clone();
+      !warning.empty() && std::ranges::count(status.recent_warnings, warning) == 0)
+    status.recent_warnings.push_back(std::move(warning));
   return status;
 }
 
@@ -327,24 +324,23 @@ void RosterTransport::resolve_cloned_key(Peer& peer) {
                   to_string(get_peer_address(refused_link))));
 }
 
-// A hostile peer can send this too. So it only stops dials to that peer, and a warning needs most
-// peers. Only those count that this host has dialled, because any host can dial this one.
+// A hostile peer can send this too, so it only stops dials to that peer.
 void RosterTransport::handle_key_in_use(Peer& peer, Link& link) {
   peer.dial_backoff_deadline = get_current_time() + context_->limits.clone_backoff;
-  peer.has_reported_clone = !link.is_inbound();
   link.fail_link(LinkFailureType::Network, "the peer reports another agent with this host's key");
-  const auto may_accept_key = [&](const auto& entry) {
-    return &entry.second != &peer && (entry.second.established || entry.second.dial);
-  };
-  if (std::cmp_greater(count_clone_reports(), std::ranges::count_if(peers_, may_accept_key)))
-    report_warning(std::string(kClonedKeyWarning));
 }
 
-std::size_t RosterTransport::count_clone_reports() const {
-  const TimePoint current_time = get_current_time();
-  return std::ranges::count_if(peers_, [&](const auto& entry) {
-    return entry.second.has_reported_clone && current_time < entry.second.dial_backoff_deadline;
-  });
+bool RosterTransport::is_clone() const {
+  const auto other = datagram_port_->find_clone(get_current_time());
+  return other && (other->has_enrolled_address || !datagram_port_->has_enrolled_address());
+}
+
+std::string RosterTransport::describe_clone() const {
+  if (!datagram_port_->find_clone(get_current_time())) return {};
+  return fmt::format(
+      "cloned key: another live agent uses this host's key{}. On the clone, delete the key file, "
+      "run `tocsin key generate` and enrol the new key",
+      is_clone() ? "" : ", and only this one has the roster's address");
 }
 
 void RosterTransport::handle_failure(const LinkPointer& link, LinkFailureType type,

@@ -47,7 +47,6 @@ class RosterTransport final : public Transport, private LinkOwner {
     bool is_observed_address_preferred = false;
     std::optional<std::uint64_t> replaced_incarnation;
     TimePoint dial_backoff_deadline;
-    bool has_reported_clone = false;  // Valid until dial_backoff_deadline.
   };
 
   Result<> verify_peer_key(const Link& link, const PublicKey& key) override;
@@ -63,7 +62,9 @@ class RosterTransport final : public Transport, private LinkOwner {
   void establish_link(Peer& peer, const LinkPointer& link);
   void resolve_cloned_key(Peer& peer);
   void handle_key_in_use(Peer& peer, Link& link);
-  [[nodiscard]] std::size_t count_clone_reports() const;
+  // Empty unless another live agent has proved that it holds this host's key.
+  [[nodiscard]] std::string describe_clone() const;
+  [[nodiscard]] bool is_clone() const;
   void send_hello(Link& link);
 
   [[nodiscard]] PublicKey get_key(HostIndex index) const;

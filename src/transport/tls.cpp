@@ -49,8 +49,17 @@ Result<TlsContext> TlsContext::create(const PrivateKey& host_key) {
   SSL_CTX* context = result.context_.get();
   const tls::Certificate certificate =
       tls::create_self_signed_certificate(host_key.get_openssl_key());
+  // SSL_CTX_new_ex has applied the system's policy for arbitrary servers. The peer protocol has one
+  // fixed set of algorithms, so this overrides every setting that can exclude one of them.
+  if (context != nullptr) {
+    constexpr int kSecurityLevel = 2;  // Debian's default.
+    SSL_CTX_set_security_level(context, kSecurityLevel);
+    SSL_CTX_clear_options(context, SSL_OP_NO_TLSv1_3);
+  }
   const bool is_configured =
       context != nullptr && certificate &&
+      SSL_CTX_set_max_proto_version(context, TLS1_3_VERSION) == 1 &&
+      SSL_CTX_set1_client_sigalgs_list(context, "ed25519") == 1 &&
       SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
       SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1 &&
       SSL_CTX_set1_groups_list(context, "X25519") == 1 &&

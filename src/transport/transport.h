@@ -77,7 +77,9 @@ struct TransportStatus {
   std::uint64_t sent_bytes = 0;  // TCP payload, including TLS overhead.
   std::uint64_t received_bytes = 0;
   DatagramCounters datagrams;
-  bool is_key_cloned = false;  // Within clone_backoff, most peers saw another agent with our key.
+  // Another live agent has proved within the last minute that it holds our key. False if only this
+  // agent has the roster's address; it then has a warning.
+  bool is_key_cloned = false;
   std::vector<std::string> recent_warnings;  // At most 16, from the last ten minutes.
 };
 

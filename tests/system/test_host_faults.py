@@ -126,6 +126,45 @@ def test_cloned_key_is_reported_without_a_reconnection_loop(create_cluster):
     assert not original.get_status()["key_cloned"]
 
 
+def test_clone_gets_alerts_although_peers_refuse_its_links(create_cluster):
+    cluster = create_cluster(4)
+    for host in cluster:
+        host.add_toy(FREIGHT)
+    origin, *_, original = cluster.hosts
+    clone_directory = shutil.copytree(original.directory, cluster.directory / "clone")
+    cluster.start()
+    original.wait_for_status(lambda status: status["peer_count"] == 3)
+
+    clone = Host(clone_directory, original.peer_port, original.port)
+    cluster.hosts.append(clone)
+    move_host(clone)
+    listen = f'listen = "127.0.0.%d:{original.port}"'
+    clone.config_path.write_text(clone.config_path.read_text().replace(listen % 1, listen % 2))
+    clone.start()
+    clone.wait_until_serving()
+    freight.send_trigger(origin)
+    for host in cluster.hosts:
+        host.wait_for_filter_count(1)
+    assert clone.get_status()["peer_count"] == 0
+    assert clone.get_status()["key_cloned"]
+    wait_for_warning(original, "only this one has the roster's address")
+
+
+def test_peer_links_ignore_the_system_openssl_policy(create_cluster):
+    cluster = create_cluster(2)
+    host = cluster.hosts[0]
+    policy_path = cluster.directory / "openssl.cnf"
+    policy_path.write_text(
+        "openssl_conf = init\n[init]\nssl_conf = ssl\n[ssl]\nsystem_default = policy\n[policy]\n"
+        "MaxProtocol = TLSv1.2\nProtocol = -TLSv1.3\nCipherString = DEFAULT:@SECLEVEL=4\n"
+        "ClientSignatureAlgorithms = RSA+SHA256\n"
+    )
+    start_with_wrapper(host, "env", f"OPENSSL_CONF={policy_path}")
+    with host.process.stdin:
+        cluster.hosts[1].start()
+        host.wait_for_status(lambda status: status["peer_count"] == 1)
+
+
 def test_host_at_a_new_address_receives_alerts(create_cluster):
     cluster = create_cluster(3, FREIGHT)
     origin, _, host = cluster.hosts

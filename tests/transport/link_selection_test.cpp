@@ -133,6 +133,9 @@ TEST_F(TransportTest, prefers_roster_address_when_clone_connected_first) {
   ASSERT_TRUE(dial_peer(clone, 0));
   TestNode& original = start_node(1);
   ASSERT_TRUE(dial_peer(original, 0));
+  ASSERT_TRUE(wait_for_events(clone, 2));
+  EXPECT_THAT(clone.last_reason, HasSubstr("another agent with this host's key"));
+  clone.transport->set_roster(make_sample_roster(hosts));  // Repeats the probe at once.
   EXPECT_TRUE(wait_for_warning(clone, "cloned key"));
   EXPECT_FALSE(original.transport->get_status().is_key_cloned);
   EXPECT_TRUE(deliver_message(node, 1, original));

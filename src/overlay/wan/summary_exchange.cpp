@@ -127,14 +127,14 @@ void SummaryExchange::contact_site_host() {
   next_site_time_ = get_time() + (urgent_site_count_ > 0 ? kUrgentLanInterval : kLanInterval);
 }
 
-// The lease needs only UDP, so what links carry must also arrive without them.
+// The lease needs only replies to this process's datagrams, so what links carry must arrive in such
+// replies too. Peers push nothing to a process whose key has a link from another, as a clone's has.
 void SummaryExchange::contact_unlinked_neighbours() {
   next_unlinked_time_ = get_time() + kUnlinkedInterval;
   for (const auto& peer : context_.peers) {
     if (!context_.lacks_working_link(*peer)) continue;
     context_.network.send_roster_offer(peer->index);
-    if (index_.get_digest() != AlertDigest())
-      send_datagram(context_, peer->index, Summary{index_.get_digest()});
+    send_datagram(context_, peer->index, Summary{index_.get_digest()});
   }
 }
 
