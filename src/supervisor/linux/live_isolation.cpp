@@ -77,8 +77,9 @@ std::vector<std::string> list_all_names(const std::vector<MountEntry>& mounts,
 }  // namespace
 
 IsolationMounts::IsolationMounts(LiveIsolation isolation) : isolation_(std::move(isolation)) {
-  for (const char* name : {"tocsin", "tocsin-guard", "tocsin-metrics", "tocsin-screener",
-                           "tocsin-supervisor", "tocsin-worker"}) {
+  for (const char* name :
+       {"tocsin", "tocsin-guard", "tocsin-launcher", "tocsin-loader", "tocsin-metrics",
+        "tocsin-observer", "tocsin-screener", "tocsin-supervisor", "tocsin-worker"}) {
     std::error_code error;
     const Path path = std::filesystem::canonical(get_sibling_path(name), error);
     if (!error) executable_paths_.push_back(path);
@@ -191,6 +192,10 @@ Result<> IsolationMounts::apply_isolation() {
   TOCSIN_RETURN_IF_ERROR(mount_proc("/proc", /*is_read_only=*/false));
   for (Substitute& substitute : substitutes_) TOCSIN_RETURN_IF_ERROR(mount_substitute(substitute));
   TOCSIN_RETURN_IF_ERROR(cover_aliases());
+  // The service could otherwise leave the cgroup in which it is observed, or kill another one.
+  for (const char* path : {"/sys/fs/cgroup", "/sys/fs/cgroup/unified"}) {
+    if (is_mount_point(path)) TOCSIN_RETURN_IF_ERROR(make_mount_read_only(path));
+  }
   // A mount point can be renamed or removed from any namespace that lacks the mount.
   TOCSIN_RETURN_IF_ERROR(forbid_mount_namespaces());
   return drop_bounding_capabilities({CAP_SYS_ADMIN, CAP_SYS_PTRACE, CAP_SYS_RESOURCE});

@@ -21,6 +21,7 @@
 #include "supervisor/linux/instance_lock.h"
 #include "supervisor/linux/path_aliases.h"
 #include "supervisor/linux/protocol.h"
+#include "supervisor/linux/spawned_supervisor.h"
 
 namespace tocsin {
 namespace {
@@ -30,9 +31,6 @@ using namespace std::chrono_literals;
 constexpr const char* kSupervisorProgram = "tocsin-supervisor";
 constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kMinWarningInterval = 10s;
-// The supervisor enforces stop_timeout itself, for a wrapper and then for its server. This margin
-// ends only one that hangs.
-constexpr Duration kExitTimeout = 30s;
 constexpr Duration kPredecessorPollInterval = 10ms;
 constexpr Duration kMessagePollInterval = 2ms;
 // Bounds the time for which the supervisor of an earlier run can delay the current one.
@@ -50,29 +48,6 @@ ReplicaSpec remove_private_directories(ReplicaSpec spec,
   }
   return spec;
 }
-
-// A supervisor that is stopping its service. The event loop keeps running meanwhile; destroying the
-// io_context waits for the rest.
-class StoppingSupervisor : public std::enable_shared_from_this<StoppingSupervisor> {
- public:
-  StoppingSupervisor(const asio::any_io_executor& executor, ChildProcess process, Duration timeout)
-      : process_(std::move(process)), deadline_(get_current_time() + timeout), timer_(executor) {}
-  ~StoppingSupervisor() {
-    std::ignore =
-        process_.wait_for_exit(std::max(deadline_ - get_current_time(), Duration::zero()));
-  }
-
-  void poll_for_exit() {
-    if (process_.wait_for_exit(Duration::zero()) || get_current_time() >= deadline_) return;
-    timer_.expires_after(kRetryDelay);
-    timer_.async_wait([self = shared_from_this()](std::error_code) { self->poll_for_exit(); });
-  }
-
- private:
-  ChildProcess process_;
-  TimePoint deadline_;
-  asio::steady_timer timer_;
-};
 
 class Client final : public ServiceMonitor {
  public:
@@ -147,21 +122,10 @@ class Client final : public ServiceMonitor {
   }
 
   Result<> spawn_supervisor() {
-    TOCSIN_ASSIGN_OR_RETURN(sockets, create_socket_pair());
-    TOCSIN_ASSIGN_OR_RETURN(empty_input, create_memory_file(""));
-    TOCSIN_ASSIGN_OR_RETURN(lock, InstanceLock::acquire(settings_.instance_directory));
-    const FileDescriptor supervisor_lock = lock->take_supervisor_lock();
-    // The supervisor outlives a killed agent for as long as the service needs to stop.
-    SpawnOptions options{
-        .arguments = {get_sibling_path(kSupervisorProgram)},
-        .descriptors = {{0, empty_input.get()}, {kChannelDescriptor, sockets.second.get()}},
-        .parent_death_signal = SIGCONT};
-    if (supervisor_lock.is_valid())
-      options.descriptors[kInstanceLockDescriptor] = supervisor_lock.get();
-    TOCSIN_ASSIGN_OR_RETURN(process, ChildProcess::spawn(options));
-    instance_lock_ = std::move(lock);
-    process_ = std::move(process);
-    open_channel(std::move(sockets.first));
+    TOCSIN_ASSIGN_OR_RETURN(spawned,
+                            SpawnedSupervisor::spawn(io_context_, kSupervisorProgram, settings_));
+    process_ = std::move(spawned);
+    open_channel(process_->take_channel());
     return {};
   }
 
@@ -202,11 +166,6 @@ class Client final : public ServiceMonitor {
   // A spawned supervisor then stops the service.
   void release_supervisor() {
     channel_.close();
-    instance_lock_.reset();
-    if (!process_) return;
-    std::make_shared<StoppingSupervisor>(retry_timer_.get_executor(), std::move(*process_),
-                                         2 * settings_.stop_timeout + kExitTimeout)
-        ->poll_for_exit();
     process_.reset();
   }
 
@@ -430,8 +389,7 @@ class Client final : public ServiceMonitor {
   std::optional<FilterReport> filter_report_;   // Of filter_update_, from the connected supervisor.
   std::optional<bool> accepts_filter_updates_;  // Known once that supervisor has reported a start.
   bool has_sent_filters_ = false;               // All of filter_update_, to that supervisor.
-  std::optional<ChildProcess> process_;
-  std::unique_ptr<InstanceLock> instance_lock_;  // Of process_.
+  std::unique_ptr<SpawnedSupervisor> process_;
   std::optional<std::uint32_t> service_user_id_;
   int proxy_id_ = 0;         // A supervisor that has outlived its proxy yields to the next one.
   std::string stop_reason_;  // `tocsin exec` exits just after it has reported one.
@@ -452,14 +410,7 @@ Result<std::unique_ptr<ServiceMonitor>> ServiceMonitor::create(asio::io_context&
                                                                SupervisorSettings settings,
                                                                const Path& socket_directory,
                                                                Handlers handlers) {
-  std::erase(settings.private_paths, "");
-  for (std::string& path : settings.private_paths) {
-    std::error_code error;
-    const Path canonical_path = std::filesystem::weakly_canonical("." / Path(path), error);
-    if (error) return make_error("cannot resolve private path={}: {}", path, error.message());
-    std::ranges::move(list_traversed_symlinks(path), std::back_inserter(settings.private_links));
-    path = canonical_path;
-  }
+  TOCSIN_RETURN_IF_ERROR(resolve_private_paths(settings));
   // A service could create a missing directory, and then the sockets that a reload adds. Only root
   // can create the default one.
   if (std::error_code error; !is_within_directory(socket_directory.native(), "/run/tocsin"))
