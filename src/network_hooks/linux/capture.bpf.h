@@ -1,0 +1,271 @@
+// Appends a service's traffic to its rings. Nothing here affects a packet.
+#pragma once
+
+#include "network_hooks/linux/service_lookup.bpf.h"
+
+enum {
+  kMaxPacketRecordCount = 64,  // Enough for BIG TCP's 512 KiB.
+  kMaxWindowBytes = 64 << 20,  // TCP discards a segment beyond its window.
+};
+
+struct SavedHead {
+  __u32 length;
+  __u32 is_full;
+  __u8 bytes[2 * kSavedHeadBytes];  // The verifier adds the bounds of an offset and a length.
+};
+
+struct {
+  __uint(type, BPF_MAP_TYPE_SK_STORAGE);
+  __uint(map_flags, BPF_F_NO_PREALLOC);
+  __uint(pinning, LIBBPF_PIN_BY_NAME);
+  __type(key, int);
+  __type(value, struct SavedHead);
+} network_heads SEC(".maps");
+
+// The IDs of services with sampled input, at most one entry for each.
+struct {
+  __uint(type, BPF_MAP_TYPE_RINGBUF);
+  __uint(max_entries, 32 * kServiceIdLimit);
+  __uint(pinning, LIBBPF_PIN_BY_NAME);
+} network_samples SEC(".maps");
+
+// Keeps the compiler from moving a bounds check to another register than the helper's argument.
+#define PIN_REGISTER(variable) asm volatile("" : "+r"(variable))
+
+static __always_inline __u32 select_ring(const struct Service* service, __u32 ring_index) {
+  const struct ServiceFault* fault = bpf_map_lookup_elem(&service_faults, &service->id);
+  if (!fault) return ring_index;
+  const __u64 fault_time_ns = fault->time_ns;
+  if (fault_time_ns <= service->control->policy.resume_time_ns ||
+      service->time_ns > fault_time_ns + TOCSIN_MAX_FREEZE_NS)
+    return ring_index;
+  service->control->counters.freeze_time_ns = fault_time_ns;
+  return kSpareRing;
+}
+
+// The record's data is `length` bytes of `memory`, or else of the packet from `offset` on.
+static __noinline void append_record(const struct Service* service, __u32 ring_index,
+                                     const struct CaptureRecord* header, struct __sk_buff* skb,
+                                     const void* memory) {
+  __u64 length = header->length;
+  PIN_REGISTER(ring_index);
+  if (ring_index >= kRingCount) return;
+  const __u64 cursor =
+      __sync_fetch_and_add(&service->control->counters.cursors[ring_index], length << 32 | 1);
+  const __u32 number = cursor, position = cursor >> 32;
+  const __u32 main_block_count = service->attachment->main_block_count;
+  const __u32 first_index = get_first_block_index(ring_index, main_block_count);
+  const __u32 index_mask = count_ring_blocks(ring_index, main_block_count) - 1;
+  __u32 block_index = first_index + (position / kBlockDataBytes & index_mask);
+  struct CaptureBlock* block = bpf_map_lookup_elem(service->blocks, &block_index);
+  if (!block) return;
+  __u8* destination = &block->data[position % kBlockDataBytes];
+  PIN_REGISTER(length);
+  if (length > kMaxRecordBytes) return;
+  if (length > 0 && (memory ? bpf_probe_read_kernel(destination, length, memory)
+                            : bpf_skb_load_bytes(skb, header->data_position, destination, length)))
+    return;
+  block_index = first_index + (number / kBlockRecordCount & index_mask);
+  block = bpf_map_lookup_elem(service->blocks, &block_index);
+  if (!block) return;
+  struct CaptureRecord* record = &block->records[number % kBlockRecordCount];
+  *record = *header;
+  record->data_position = position;
+  asm volatile("" ::: "memory");  // Sufficient for the store order of x86-64.
+  record->commit_number = number + 1;
+}
+
+// Until append_record, data_position is the offset in the packet.
+static __always_inline struct CaptureRecord make_record(const struct Service* service,
+                                                        const struct PacketHeader* packet,
+                                                        __u8 kind) {
+  return (struct CaptureRecord){.data_position = packet->payload_offset,
+                                .time_ns = service->time_ns,
+                                .flow = packet->flow,
+                                .sequence = packet->sequence,
+                                .kind = kind};
+}
+
+// datagram_length is that of each datagram that the kernel has merged into the packet, or 0.
+static __always_inline void append_payload(const struct Service* service, __u32 ring_index,
+                                           struct CaptureRecord* record, struct __sk_buff* skb,
+                                           __u32 length, __u32 datagram_length) {
+  const __u32 end_offset = record->data_position + length;
+  __u32 step = datagram_length && datagram_length <= kMaxRecordBytes ? datagram_length : 0;
+  ring_index = select_ring(service, ring_index);
+  for (int count = 0; count < kMaxPacketRecordCount; ++count) {
+    const __u32 remaining_length = end_offset - record->data_position;
+    const __u32 max_length = step ? step : kMaxRecordBytes;
+    record->length = remaining_length < max_length ? remaining_length : max_length;
+    if (step) record->initial_sequence = record->length;
+    append_record(service, ring_index, record, skb, 0);
+    if (remaining_length <= max_length) return;
+    record->data_position += max_length;
+    if (!step) record->sequence += max_length;
+  }
+  __sync_fetch_and_add(&service->control->counters.uncaptured_packet_count, 1);
+}
+
+static __always_inline __u8 draw_sample(const struct Service* service, __u32 random_value) {
+  return random_value < service->control->policy.sample_threshold ? kSampledRecord : 0;
+}
+
+static __always_inline void count_input(const struct Service* service,
+                                        const struct PacketHeader* packet, __u8 record_flags) {
+  struct ServiceControl* control = service->control;
+  __sync_fetch_and_add(&control->counters.input_packet_count, 1);
+  __sync_fetch_and_add(&control->counters.input_bytes, packet->payload_length);
+  if (!(record_flags & kSampledRecord) || !control->policy.awaits_sample) return;
+  control->policy.awaits_sample = 0;
+  __u32 service_id = service->id;
+  if (bpf_ringbuf_output(&network_samples, &service_id, sizeof service_id, 0))
+    control->policy.awaits_sample = 1;
+}
+
+static __always_inline void capture_datagram(const struct Service* service, struct __sk_buff* skb,
+                                             const struct PacketHeader* packet, int is_input) {
+  struct CaptureRecord record =
+      make_record(service, packet, is_input ? kDatagramRecord : kDatagramReplyRecord);
+  __u32 length = packet->payload_length;
+  if (!is_input && length > kReplyPrefixBytes) length = kReplyPrefixBytes;
+  record.initial_sequence = length;
+  // A flow has no state, so it is drawn by a hash, anew about every minute.
+  const __u32 hash = packet->flow.client_address[3] + packet->flow.client_port * 0x9e3779b1U +
+                     (__u32)(service->time_ns >> 36) * 0x85ebca6bU;
+  record.flags = draw_sample(service, (hash ^ hash >> 15) * 0xc2b2ae35U);
+  append_payload(service, kMainRing, &record, skb, length, skb->gso_size);
+  if (is_input) count_input(service, packet, record.flags);
+}
+
+// The hooks do not hold the socket's lock, so the two members can be read between their updates.
+static __always_inline __u32 read_initial_sequence(const volatile struct bpf_tcp_sock* connection) {
+  return connection->rcv_nxt - (__u32)connection->bytes_received;
+}
+
+static __always_inline void anchor_connection(const struct Service* service,
+                                              struct SocketState* state,
+                                              const struct bpf_tcp_sock* connection) {
+  if (state->is_anchored) return;
+  state->initial_sequence = read_initial_sequence(connection);
+  state->reply_acknowledgement = state->initial_sequence - 1;
+  state->send_next = connection->snd_una;
+  state->record_flags = draw_sample(service, bpf_get_prandom_u32());
+  state->saved_head_cursor = service->control->counters.cursors[kHeadRing];
+  state->is_anchored = 1;
+  __sync_fetch_and_add(&service->control->counters.connection_count, 1);
+}
+
+// Stops at the first message that does not fit.
+static __always_inline void save_head(struct bpf_sock* socket, const struct CaptureRecord* record,
+                                      struct __sk_buff* skb, __u64 length) {
+  const int is_first = record->sequence == record->initial_sequence && length < kSavedHeadBytes;
+  struct SavedHead* head =
+      bpf_sk_storage_get(&network_heads, socket, 0, is_first ? BPF_SK_STORAGE_GET_F_CREATE : 0);
+  if (!head || head->is_full) return;
+  __u64 offset = head->length & ~7;
+  const __u64 end_offset = offset + sizeof(struct SavedMessage) + length;
+  PIN_REGISTER(offset);
+  PIN_REGISTER(length);
+  head->is_full = 1;
+  if (offset > kSavedHeadBytes - sizeof(struct SavedMessage) || length == 0 ||
+      length > kSavedHeadBytes || end_offset > kSavedHeadBytes)
+    return;
+  struct SavedMessage* message = (struct SavedMessage*)&head->bytes[offset];
+  *message = (struct SavedMessage){record->sequence, length, record->kind};
+  if (bpf_skb_load_bytes(skb, record->data_position, message + 1, length)) return;
+  head->length = (end_offset + 7) & ~7;
+  head->is_full = 0;
+}
+
+static __always_inline void restore_head(const struct Service* service, struct __sk_buff* skb,
+                                         struct bpf_sock* socket, struct SocketState* state,
+                                         struct CaptureRecord record) {
+  const __u64 cursor = service->control->counters.cursors[kHeadRing];
+  const __u32 block_count = count_ring_blocks(kHeadRing, service->attachment->main_block_count);
+  if ((__u32)(cursor - state->saved_head_cursor) < block_count * kBlockRecordCount / 2 &&
+      (__u32)((cursor >> 32) - (state->saved_head_cursor >> 32)) <
+          block_count * kBlockDataBytes / 2)
+    return;
+  const __u32 ring_index = select_ring(service, kHeadRing);
+  if (ring_index == kHeadRing) state->saved_head_cursor = cursor;
+  const struct SavedHead* head = bpf_sk_storage_get(&network_heads, socket, 0, 0);
+  if (!head || head->length > kSavedHeadBytes) return;
+  record.kind = kSavedHeadRecord;
+  record.length = head->length;
+  append_record(service, ring_index, &record, skb, head->bytes);
+}
+
+static __always_inline void capture_close(const struct Service* service, struct __sk_buff* skb,
+                                          struct SocketState* state,
+                                          const struct PacketHeader* packet) {
+  if (!(packet->tcp_flags & (kTcpFin | kTcpReset)) || state->is_close_recorded) return;
+  state->is_close_recorded = 1;
+  struct CaptureRecord record = make_record(service, packet, kCloseRecord);
+  record.initial_sequence = state->initial_sequence;
+  append_record(service, select_ring(service, kHeadRing), &record, skb, 0);
+}
+
+static __always_inline void capture_segment(const struct Service* service, struct __sk_buff* skb,
+                                            struct bpf_sock* socket, struct SocketState* state,
+                                            const struct PacketHeader* packet) {
+  struct CaptureRecord record = make_record(service, packet, kInputRecord);
+  const struct bpf_tcp_sock* connection =
+      socket->state == BPF_TCP_LISTEN ? 0 : bpf_tcp_sock(socket);
+  __u32 ring_index = kHeadRing;
+  if (connection) {
+    anchor_connection(service, state, connection);
+    capture_close(service, skb, state, packet);
+    const __s32 new_bytes = packet->sequence + packet->payload_length - connection->rcv_nxt;
+    if (!packet->payload_length || new_bytes <= 0 || new_bytes > kMaxWindowBytes) return;
+    record.initial_sequence = state->initial_sequence;
+    record.flags = state->record_flags;
+    restore_head(service, skb, socket, state, record);
+    const __u64 received_bytes = connection->bytes_received;
+    if (received_bytes < kSavedHeadBytes) save_head(socket, &record, skb, packet->payload_length);
+    if (received_bytes + new_bytes > kSessionHeadBytes) ring_index = kMainRing;
+  } else {
+    const struct ServicePolicy* policy = &service->control->policy;
+    if (packet->tcp_flags & kTcpSyn) {
+      record.kind = kOpenRecord;
+      if (policy->has_filters || policy->screens_without_lease)
+        append_record(service, select_ring(service, kMainRing), &record, skb, 0);
+      record.kind = kInputRecord;
+      ++record.sequence;  // Data follows with TCP Fast Open.
+    }
+    if (!packet->payload_length) return;
+    record.initial_sequence = record.sequence;
+    record.flags = kUnanchoredRecord | draw_sample(service, bpf_get_prandom_u32());
+  }
+  append_payload(service, ring_index, &record, skb, packet->payload_length, 0);
+  count_input(service, packet, record.flags);
+}
+
+static __always_inline void capture_reply(const struct Service* service, struct __sk_buff* skb,
+                                          struct bpf_sock* socket, struct SocketState* state,
+                                          const struct PacketHeader* packet) {
+  const struct bpf_tcp_sock* connection =
+      socket->state == BPF_TCP_LISTEN ? 0 : bpf_tcp_sock(socket);
+  if (!connection) return;
+  anchor_connection(service, state, connection);
+  capture_close(service, skb, state, packet);
+  if (!packet->payload_length || (__s32)(packet->sequence - state->send_next) < 0) return;
+  state->send_next = packet->sequence + packet->payload_length;
+  if (state->reply_acknowledgement != packet->acknowledgement) {
+    state->reply_acknowledgement = packet->acknowledgement;
+    state->reply_sequence = packet->sequence;
+  }
+  const __u32 reply_offset = packet->sequence - state->reply_sequence;
+  if (reply_offset >= kReplyPrefixBytes) return;
+  struct CaptureRecord record = make_record(service, packet, kReplyRecord);
+  record.sequence = packet->acknowledgement;
+  record.initial_sequence = state->initial_sequence;
+  record.flags = state->record_flags;
+  record.length = packet->payload_length < kReplyPrefixBytes - reply_offset
+                      ? packet->payload_length
+                      : kReplyPrefixBytes - reply_offset;
+  const __u64 received_bytes = connection->bytes_received;
+  if (received_bytes < kSavedHeadBytes) save_head(socket, &record, skb, record.length);
+  const int is_head =
+      received_bytes <= kSessionHeadBytes && connection->bytes_acked <= kSessionHeadBytes;
+  append_record(service, select_ring(service, is_head ? kHeadRing : kMainRing), &record, skb, 0);
+}

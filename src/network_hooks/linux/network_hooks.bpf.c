@@ -1,0 +1,319 @@
+// The hooks of the kernel data path (docs/data-path.md). In the order in which input meets them:
+// - match_held_input, in the firewall, sends input that must wait to its service's queue.
+// - filter_input, at the socket, drops such input unless the guard has accepted it, and captures
+//   the rest. It depends on no process and on no firewall rule.
+#include "network_hooks/linux/capture.bpf.h"
+
+enum { kDropPacket, kPassPacket };
+enum { kLoopbackIndex = 1, kFirstEphemeralPort = 32768 };
+enum Admission { kServe, kScreen, kHold };
+
+static __always_inline long read_packet_bytes(const void* skb, __u32 offset, void* destination,
+                                              __u32 length) {
+  return bpf_skb_load_bytes(skb, offset, destination, length);
+}
+
+static __always_inline int parse_packet(struct __sk_buff* skb, int is_input,
+                                        struct PacketHeader* packet) {
+  return parse_packet_header(read_packet_bytes, skb, skb->len, is_input, packet);
+}
+
+static __noinline int contains_address(const struct NetworkList* list, const __u32* address) {
+  for (__u32 index = 0; index < kNetworkListCapacity && index < list->count; ++index) {
+    const struct MaskedNetwork* network = &list->networks[index];
+    __u32 difference = 0;
+    for (int word = 0; word < 4; ++word)
+      difference |= (address[word] & network->mask[word]) ^ network->address[word];
+    if (!difference) return 1;
+  }
+  return 0;
+}
+
+static __always_inline int is_enforced(const struct Service* service) {
+  return service->time_ns >= service->control->policy.enforce_time_ns;
+}
+
+// Whether every client's input is served at once.
+static __always_inline int is_unrestricted(const struct Service* service) {
+  const struct ServicePolicy* policy = &service->control->policy;
+  return policy->is_started && !policy->has_filters && service->time_ns < policy->open_deadline_ns;
+}
+
+// Handshakes and acknowledgements always pass, so replies keep flowing.
+static __always_inline int has_input(const struct PacketHeader* packet) {
+  return packet->protocol == kIpProtocolUdp || packet->payload_length ||
+         (packet->tcp_flags & (kTcpFin | kTcpUrgent));
+}
+
+// Corresponds to Gate::admit_client. Applies only if is_enforced.
+static __always_inline enum Admission admit_packet(const struct Service* service,
+                                                   const struct __sk_buff* skb,
+                                                   const struct PacketHeader* packet) {
+  const struct ServicePolicy* policy = &service->control->policy;
+  if (is_unrestricted(service) || !has_input(packet) || skb->mark == service->attachment->own_mark)
+    return kServe;
+  if (!policy->is_started) return kHold;
+  const struct ServicePort* port = find_port(service, packet->protocol, packet->flow.service_port);
+  const int can_screen = port && port->can_screen;
+  if (service->time_ns >= policy->open_deadline_ns &&
+      !contains_address(&policy->exempt_networks, packet->flow.client_address))
+    return policy->screens_without_lease && can_screen ? kScreen : kHold;
+  return policy->has_filters && can_screen ? kScreen : kServe;
+}
+
+// Without a listener, TCP would refuse the connection.
+static __always_inline int must_await_restart(const struct Service* service,
+                                              const struct PacketHeader* packet) {
+  if ((packet->tcp_flags & (kTcpSyn | kTcpAck)) != kTcpSyn) return 0;
+  const struct ServiceFault* fault = bpf_map_lookup_elem(&service_faults, &service->id);
+  if (!fault) return 0;
+  const __u64 crash_time_ns = fault->crash_time_ns;
+  if (crash_time_ns <= service->control->policy.recovery_time_ns ||
+      service->time_ns > crash_time_ns + TOCSIN_MAX_RESTART_NS)
+    return 0;
+  service->control->counters.crash_time_ns = crash_time_ns;
+  return 1;
+}
+
+static __always_inline void save_packet_tail(const struct Service* service, struct __sk_buff* skb,
+                                             const struct PacketHeader* packet) {
+  __u64 length = (__u64)skb->len - kQueueCopyBytes;
+  PIN_REGISTER(length);
+  if (length == 0 || length > kPacketTailBytes) return;
+  struct ServiceControl* control = service->control;
+  const __u32 number = __sync_fetch_and_add(&control->counters.packet_tail_count, 1);
+  struct PacketTail* tail = &control->packet_tails[number % kPacketTailCount];
+  if (bpf_skb_load_bytes(skb, kQueueCopyBytes, tail->bytes, length)) return;
+  tail->sequence = packet->sequence;
+  tail->flow = packet->flow;
+  asm volatile("" ::: "memory");
+  tail->commit_number = number + 1;
+}
+
+static __always_inline __u32 select_packet_service(struct __sk_buff* skb,
+                                                   struct PacketHeader* packet) {
+  if (!parse_packet(skb, 1, packet) || !may_have_selector(packet->flow.service_port)) return 0;
+  return select_service(make_packet_key(get_device_namespace(skb), packet));
+}
+
+SEC("socket")
+int match_held_input(struct __sk_buff* skb) {
+  struct PacketHeader packet;
+  struct Service service;
+  if (!open_service(select_packet_service(skb, &packet), &service) || !is_enforced(&service))
+    return 0;
+  if (admit_packet(&service, skb, &packet) == kServe)
+    return skb->mark != service.attachment->own_mark && must_await_restart(&service, &packet);
+  save_packet_tail(&service, skb, &packet);
+  return 1;
+}
+
+// A match can only say yes or no, so the rules find the queue of a held packet bit by bit.
+static __noinline int has_service_id_bit(struct __sk_buff* skb, int bit_index) {
+  struct PacketHeader packet;
+  return select_packet_service(skb, &packet) >> bit_index & 1;
+}
+
+#define DEFINE_BIT_MATCH(bit_index) \
+  SEC("socket")                     \
+  int match_bit_##bit_index(struct __sk_buff* skb) { return has_service_id_bit(skb, bit_index); }
+
+// clang-format off
+DEFINE_BIT_MATCH(0) DEFINE_BIT_MATCH(1) DEFINE_BIT_MATCH(2) DEFINE_BIT_MATCH(3)
+DEFINE_BIT_MATCH(4) DEFINE_BIT_MATCH(5) DEFINE_BIT_MATCH(6) DEFINE_BIT_MATCH(7)
+DEFINE_BIT_MATCH(8) DEFINE_BIT_MATCH(9) DEFINE_BIT_MATCH(10) DEFINE_BIT_MATCH(11)
+    // clang-format on
+
+    static __always_inline struct bpf_sock* get_inet_socket(struct __sk_buff* skb) {
+  struct bpf_sock* socket = skb->sk;
+  if (!socket || !(socket = bpf_sk_fullsock(socket))) return 0;
+  enum { kStreamType = 1, kDatagramType = 2 };
+  return (socket->protocol == kIpProtocolTcp && socket->type == kStreamType) ||
+                 (socket->protocol == kIpProtocolUdp && socket->type == kDatagramType)
+             ? socket
+             : 0;
+}
+
+// Another socket has taken over the address, so its packets must not be queued.
+static __noinline void release_selector(struct __sk_buff* skb, int is_input) {
+  struct PacketHeader packet;
+  if (is_input ? parse_packet(skb, 1, &packet) : parse_packet(skb, 0, &packet))
+    correct_selector(make_packet_key(get_socket_namespace(skb), &packet), 0);
+}
+
+static __always_inline int is_denied(const struct Service* service, const struct __sk_buff* skb,
+                                     const struct PacketHeader* packet) {
+  const struct NetworkList* allowed_networks = &service->control->policy.allowed_networks;
+  return allowed_networks->count && skb->mark != service->attachment->own_mark &&
+         !contains_address(allowed_networks, packet->flow.client_address);
+}
+
+// Returns whether the packet may reach the socket.
+static __noinline int enforce_policy(const struct Service* service, struct __sk_buff* skb,
+                                     const struct PacketHeader* packet) {
+  struct ServiceCounters* counters = &service->control->counters;
+  const enum Admission admission = admit_packet(service, skb, packet);
+  if (!is_enforced(service)) {
+    if (admission == kHold) __sync_fetch_and_add(&counters->would_hold_count, 1);
+    return 1;
+  }
+  if (is_denied(service, skb, packet)) {
+    __sync_fetch_and_add(&counters->denied_count, 1);
+    return 0;
+  }
+  const int has_verdict = skb->mark == service->attachment->verdict_mark;
+  if (has_verdict || skb->mark == service->attachment->own_mark) skb->mark = 0;
+  if (admission == kServe || (admission == kScreen && has_verdict)) return 1;
+  __sync_fetch_and_add(&counters->backstop_drop_count, 1);
+  return 0;
+}
+
+SEC("cgroup_skb/ingress")
+int filter_input(struct __sk_buff* skb) {
+  struct bpf_sock* socket = get_inet_socket(skb);
+  if (!socket) return kPassPacket;
+  struct SocketState* state = get_socket_state(skb, socket);
+  struct Service service;
+  if (!state || !open_service(state->attachment_id, &service) ||
+      !is_server_socket(&service, socket, state)) {
+    if (may_have_selector(socket->src_port)) release_selector(skb, 1);
+    return kPassPacket;
+  }
+  struct PacketHeader packet;
+  if (!parse_packet(skb, 1, &packet)) {
+    __sync_fetch_and_add(&service.control->counters.uncaptured_packet_count, 1);
+    return !is_enforced(&service) ||
+           (is_unrestricted(&service) && !service.control->policy.allowed_networks.count);
+  }
+  const int is_admitted = enforce_policy(&service, skb, &packet);
+  if (!is_admitted || (packet.tcp_flags & kTcpSyn) || !may_have_selector(socket->src_port))
+    correct_selector(make_packet_key(get_socket_namespace(skb), &packet), state->attachment_id);
+  if (!is_admitted) return kDropPacket;
+  if (packet.protocol == kIpProtocolUdp) {
+    capture_datagram(&service, skb, &packet, 1);
+  } else {
+    capture_segment(&service, skb, socket, state, &packet);
+  }
+  return kPassPacket;
+}
+
+// The service's own clients, such as a stop command, are never held.
+static __noinline void mark_own_packet(const struct Service* service, struct __sk_buff* skb) {
+  const struct ServicePolicy* policy = &service->control->policy;
+  struct PacketHeader packet;
+  if (skb->ifindex == kLoopbackIndex && is_enforced(service) &&
+      (!is_unrestricted(service) || policy->allowed_networks.count) &&
+      parse_packet(skb, 1, &packet) &&
+      select_service(make_packet_key(get_socket_namespace(skb), &packet)) ==
+          service->attachment->attachment_id)
+    skb->mark = service->attachment->own_mark;
+}
+
+SEC("cgroup_skb/egress")
+int capture_output(struct __sk_buff* skb) {
+  struct bpf_sock* socket = get_inet_socket(skb);
+  if (!socket) return kPassPacket;
+  struct SocketState* state = get_socket_state(skb, socket);
+  struct Service service;
+  const int has_service = state && open_service(state->attachment_id, &service);
+  if (!has_service || !is_server_socket(&service, socket, state)) {
+    if (socket->protocol == kIpProtocolUdp && may_have_selector(socket->src_port))
+      release_selector(skb, 0);
+    if (has_service) mark_own_packet(&service, skb);
+    return kPassPacket;
+  }
+  struct PacketHeader packet;
+  if (!parse_packet(skb, 0, &packet)) return kPassPacket;
+  if (packet.payload_length)
+    __sync_fetch_and_add(&service.control->counters.output_bytes, packet.payload_length);
+  if (packet.protocol == kIpProtocolUdp) {
+    mark_own_packet(&service, skb);
+    capture_datagram(&service, skb, &packet, 0);
+  } else {
+    capture_reply(&service, skb, socket, state, &packet);
+  }
+  return kPassPacket;
+}
+
+// TCP selectors are corrected by the handshake, but the first datagram is already input.
+static __always_inline int register_socket(struct bpf_sock* socket, const __u32* address) {
+  const __u16 port = socket->src_port;
+  if (socket->protocol != kIpProtocolUdp) return 1;
+  // The hook cannot tell whether the kernel has chosen the port.
+  const __u32 attachment_id = port < kFirstEphemeralPort ? find_binding_service(socket) : 0;
+  if (attachment_id || may_have_selector(port)) {
+    correct_selector(make_selector_key(bpf_get_netns_cookie(socket), kIpProtocolUdp, address, port),
+                     attachment_id);
+  }
+  return 1;
+}
+
+SEC("cgroup/post_bind4")
+int register_ipv4_socket(struct bpf_sock* socket) {
+  __u32 address[4];
+  read_ipv4_address(socket, address);
+  return register_socket(socket, address);
+}
+
+SEC("cgroup/post_bind6")
+int register_ipv6_socket(struct bpf_sock* socket) {
+  __u32 address[4];
+  read_ipv6_address(socket, address);
+  return register_socket(socket, address);
+}
+
+static __always_inline struct bpf_sock* find_connection(struct __sk_buff* skb,
+                                                        const struct FlowKey* flow) {
+  struct bpf_sock_tuple tuple = {};
+  const __u32* client = flow->client_address;
+  if (!client[0] && !client[1] && client[2] == __builtin_bswap32(0xffff)) {
+    tuple.ipv4.saddr = client[3];
+    tuple.ipv4.daddr = flow->service_address[3];
+    tuple.ipv4.sport = __builtin_bswap16(flow->client_port);
+    tuple.ipv4.dport = __builtin_bswap16(flow->service_port);
+    return bpf_skc_lookup_tcp(skb, &tuple, sizeof tuple.ipv4, BPF_F_CURRENT_NETNS, 0);
+  }
+  __builtin_memcpy(tuple.ipv6.saddr, client, 16);
+  __builtin_memcpy(tuple.ipv6.daddr, flow->service_address, 16);
+  tuple.ipv6.sport = __builtin_bswap16(flow->client_port);
+  tuple.ipv6.dport = __builtin_bswap16(flow->service_port);
+  return bpf_skc_lookup_tcp(skb, &tuple, sizeof tuple.ipv6, BPF_F_CURRENT_NETNS, 0);
+}
+
+// Not attached. The loader runs it on a ConnectionQuery, because sock_diag reports no sequence
+// numbers. The connections of other services do not exist for it.
+SEC("tc")
+int query_connection(struct __sk_buff* skb) {
+  struct ConnectionQuery query;
+  if (bpf_skb_load_bytes(skb, kEthernetHeaderBytes, &query, sizeof query)) return 0;
+  const struct SelectorKey key =
+      make_selector_key(get_device_namespace(skb), kIpProtocolTcp, query.flow.service_address,
+                        query.flow.service_port);
+  struct bpf_sock* socket = find_connection(skb, &query.flow);
+  if (!socket) return 0;
+  const struct tcp_request_sock* request = bpf_skc_to_tcp_request_sock(socket);
+  struct bpf_sock* full_socket = bpf_sk_fullsock(socket);
+  if (request) {
+    if (select_service(key) == query.attachment_id) {
+      query.state =
+          (struct ConnectionState){kHandshakeConnection, request->rcv_isn + 1, request->rcv_nxt};
+    }
+  } else if (full_socket && full_socket->state != BPF_TCP_LISTEN) {
+    const struct SocketState* state = bpf_sk_storage_get(&network_sockets, full_socket, 0, 0);
+    const struct bpf_tcp_sock* connection = bpf_tcp_sock(full_socket);
+    const int has_state = state && is_attached(state->attachment_id);
+    if (connection &&
+        (has_state ? state->attachment_id : select_service(key)) == query.attachment_id) {
+      query.state = (struct ConnectionState){kFullConnection,
+                                             has_state && state->is_anchored
+                                                 ? state->initial_sequence
+                                                 : read_initial_sequence(connection),
+                                             connection->rcv_nxt};
+    }
+  }
+  bpf_sk_release(socket);
+  bpf_skb_store_bytes(skb, kEthernetHeaderBytes, &query, sizeof query, 0);
+  return 0;
+}
+
+char LICENSE[] SEC("license") = "GPL";  // The kernel requires it for the helpers used here.

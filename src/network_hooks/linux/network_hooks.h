@@ -1,0 +1,53 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include "platform/file_descriptor.h"
+#include "platform/files.h"
+
+namespace tocsin {
+
+struct NetworkAttachment {
+  static constexpr std::size_t kDefaultCaptureBytes = std::size_t{2} << 20;
+
+  std::uint32_t service_id = 0;  // As given to ProcessHooks::attach_service.
+  Path cgroup_directory;         // Need not exist.
+  // The next two apply only if the service is not attached yet.
+  // The gate starts closed. Otherwise the service is only observed until a guard configures it.
+  bool is_enforced = false;
+  // The traffic that the main ring retains: a power of two from 128 KiB to 64 MiB.
+  std::size_t capture_bytes = kDefaultCaptureBytes;
+  // A network namespace in which the service will listen, if it has no process yet. The default is
+  // the caller's.
+  int network_namespace = -1;
+};
+
+// The kernel programs that capture and hold the input of all attached services, and the firewall
+// tables that send held input to their guards. Needs root. Not thread-safe.
+//
+// The programs and maps are pinned, so capture and the gate's deadline outlive this object. The
+// firewall tables and the thread that relays verdicts end with it. Input that must wait is then
+// dropped, and TCP retransmits it.
+class NetworkHooks {
+ public:
+  // Call it after ProcessHooks::load with the same pin_directory. The programs run for the sockets
+  // of cgroup_root and its descendants. Attached services stay attached, and their programs are
+  // replaced atomically. An error names the missing kernel feature.
+  [[nodiscard]] static Result<std::unique_ptr<NetworkHooks>> load(const Path& pin_directory,
+                                                                  const Path& cgroup_root);
+  // Detaches the programs and all services, and removes their pins.
+  static void unload(const Path& pin_directory);
+
+  virtual ~NetworkHooks() = default;
+
+  // Returns the channel for GuardClient::set_kernel_channel, and closes the service's previous one.
+  // The channel gives access to this service's traffic only. Idempotent: an attached service keeps
+  // its capture and its gate. The guard finds later sockets and namespaces through the channel.
+  [[nodiscard]] virtual Result<FileDescriptor> attach_service(
+      const NetworkAttachment& attachment) = 0;
+  // Held input flows. Idempotent.
+  virtual void detach_service(std::uint32_t service_id) = 0;
+};
+
+}  // namespace tocsin

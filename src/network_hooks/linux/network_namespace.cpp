@@ -1,0 +1,84 @@
+#include "network_hooks/linux/network_namespace.h"
+
+#include <bpf/bpf.h>
+#include <fcntl.h>
+#include <linux/netlink.h>
+#include <sched.h>
+#include <sys/socket.h>
+
+#include <cstring>
+
+#include "network_hooks/linux/netlink_socket.h"
+
+namespace tocsin {
+namespace {
+
+// `function` returns a Result.
+template <typename Function>
+auto run_in_namespace(const FileDescriptor& file, const Function& function)
+    -> decltype(function()) {
+  thread_local const FileDescriptor original = open_own_network_namespace();
+  if (!original.is_valid() || setns(file.get(), CLONE_NEWNET) != 0)
+    return make_system_error("cannot enter a network namespace");
+  auto result = function();
+  if (setns(original.get(), CLONE_NEWNET) != 0) std::abort();
+  return result;
+}
+
+}  // namespace
+
+FileDescriptor open_own_network_namespace() {
+  return FileDescriptor(::open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC));
+}
+
+Result<NetworkNamespace> NetworkNamespace::open(FileDescriptor file) {
+  NetworkNamespace result;
+  result.file_ = std::move(file);
+  TOCSIN_ASSIGN_OR_RETURN(socket, result.open_diagnostics_socket());
+  socklen_t length = sizeof(result.cookie_);
+  if (getsockopt(socket.get(), SOL_SOCKET, SO_NETNS_COOKIE, &result.cookie_, &length) != 0)
+    return make_system_error("cannot read SO_NETNS_COOKIE, which needs Linux 5.14");
+  result.diagnostics_socket_ = std::move(socket);
+  return result;
+}
+
+Result<FileDescriptor> NetworkNamespace::open_diagnostics_socket() const {
+  return run_in_namespace(file_, [] { return open_netlink_socket(NETLINK_SOCK_DIAG); });
+}
+
+Result<PacketQueue> NetworkNamespace::add_queue(std::uint32_t service_id,
+                                                const MatchPrograms& programs) {
+  if (!firewall_) {
+    TOCSIN_ASSIGN_OR_RETURN(
+        firewall, run_in_namespace(file_, [&] { return FirewallTable::create(programs); }));
+    firewall_ = std::move(firewall);
+  }
+  TOCSIN_ASSIGN_OR_RETURN(queue,
+                          run_in_namespace(file_, [&] { return PacketQueue::open(service_id); }));
+  TOCSIN_RETURN_IF_ERROR(firewall_->set_queue(service_id, queue.get_number()));
+  return queue;
+}
+
+ConnectionState NetworkNamespace::query_connection(int program, std::uint32_t attachment_id,
+                                                   const FlowKey& flow,
+                                                   std::uint32_t interface_index) const {
+  ConnectionQuery query{attachment_id, flow};
+  std::array<char, kEthernetHeaderBytes + sizeof(query)> frame{};
+  std::memcpy(&frame[kEthernetHeaderBytes], &query, sizeof(query));
+  const __sk_buff context{.ifindex = interface_index};
+  bpf_test_run_opts options{.sz = sizeof(options),
+                            .data_in = frame.data(),
+                            .data_out = frame.data(),
+                            .data_size_in = frame.size(),
+                            .data_size_out = frame.size(),
+                            .ctx_in = &context,
+                            .ctx_size_in = sizeof(context)};
+  std::ignore = run_in_namespace(file_, [&]() -> Result<> {
+    if (bpf_prog_test_run_opts(program, &options) == 0)
+      std::memcpy(&query, &frame[kEthernetHeaderBytes], sizeof(query));
+    return {};
+  });
+  return query.state;
+}
+
+}  // namespace tocsin

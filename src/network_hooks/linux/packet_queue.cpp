@@ -1,0 +1,106 @@
+#include "network_hooks/linux/packet_queue.h"
+
+#include <libmnl/libmnl.h>
+#include <netinet/in.h>
+// The kernel's headers need the C library's.
+#include <linux/netfilter.h>
+
+extern "C" {
+#include <libnetfilter_queue/libnetfilter_queue.h>
+}
+
+#include <array>
+
+#include "network_hooks/linux/netlink_socket.h"
+#include "network_hooks/linux/service_memory.h"
+
+namespace tocsin {
+namespace {
+
+// Other software uses low numbers.
+constexpr std::uint32_t kFirstQueueNumber = 40000;
+constexpr std::uint32_t kQueueNumberCount = 20000;
+constexpr std::uint32_t kQueueNumberStride = 4099;
+constexpr int kMaxBindAttemptCount = 64;
+constexpr std::uint32_t kMaxQueueLength = 32768;
+constexpr int kSocketBufferBytes = 8 << 20;  // The kernel doubles it.
+
+using MessageBuffer = std::array<nlmsghdr, 16>;
+
+nlmsghdr* start_message(MessageBuffer& buffer, int type, std::uint16_t queue_number) {
+  return nfq_nlmsg_put(reinterpret_cast<char*>(buffer.data()), type, queue_number);
+}
+
+}  // namespace
+
+Result<PacketQueue> PacketQueue::open(std::uint32_t service_id) {
+  TOCSIN_ASSIGN_OR_RETURN(socket, open_netlink_socket(NETLINK_NETFILTER));
+  setsockopt(socket.get(), SOL_SOCKET, SO_RCVBUFFORCE, &kSocketBufferBytes, sizeof(int));
+  for (int attempt = 0; attempt < kMaxBindAttemptCount; ++attempt) {
+    const auto number = static_cast<std::uint16_t>(
+        kFirstQueueNumber + (service_id + attempt * kQueueNumberStride) % kQueueNumberCount);
+    // Without NFQA_CFG_F_GSO, the kernel divides merged packets into their segments and datagrams.
+    MessageBuffer buffer{};
+    nlmsghdr* message = start_message(buffer, NFQNL_MSG_CONFIG, number);
+    nfq_nlmsg_cfg_put_cmd(message, AF_UNSPEC, NFQNL_CFG_CMD_BIND);
+    nfq_nlmsg_cfg_put_params(message, NFQNL_COPY_PACKET, kQueueCopyBytes);
+    nfq_nlmsg_cfg_put_qmaxlen(message, kMaxQueueLength);
+    errno = exchange_netlink_messages(socket.get(), get_message_bytes(*message));
+    if (errno == 0) return PacketQueue(std::move(socket), number);
+    if (errno != EPERM && errno != EBUSY) break;  // Those mean that another socket has the number.
+  }
+  return make_system_error("cannot bind a packet queue; it needs CONFIG_NETFILTER_NETLINK_QUEUE");
+}
+
+PacketQueue::~PacketQueue() {
+  if (!socket_.is_valid()) return;
+  add_verdict_for_all(NF_ACCEPT);
+  MessageBuffer buffer{};
+  nlmsghdr* message = start_message(buffer, NFQNL_MSG_CONFIG, number_);
+  nfq_nlmsg_cfg_put_cmd(message, AF_UNSPEC, NFQNL_CFG_CMD_UNBIND);
+  verdicts_ += get_message_bytes(*message);
+  send_verdicts();
+}
+
+void PacketQueue::accept_packet(std::uint32_t packet_id, std::uint32_t mark) {
+  add_verdict(NFQNL_MSG_VERDICT, packet_id, NF_ACCEPT, mark);
+}
+
+void PacketQueue::drop_packet(std::uint32_t packet_id) {
+  add_verdict(NFQNL_MSG_VERDICT, packet_id, NF_DROP);
+}
+
+void PacketQueue::repeat_packet(std::uint32_t packet_id) {
+  add_verdict(NFQNL_MSG_VERDICT, packet_id, NF_REPEAT);
+}
+
+void PacketQueue::add_verdict(int message_type, std::uint32_t packet_id, int verdict,
+                              std::uint32_t mark) {
+  MessageBuffer buffer{};
+  nlmsghdr* message = start_message(buffer, message_type, number_);
+  nfq_nlmsg_verdict_put(message, static_cast<int>(packet_id), verdict);
+  if (mark != 0) nfq_nlmsg_verdict_put_mark(message, mark);
+  verdicts_ += get_message_bytes(*message);
+  if (message_type == NFQNL_MSG_VERDICT) recent_packet_id_ = packet_id;
+}
+
+// A batch verdict applies up to an ID, and the kernel compares IDs modulo 2^32.
+void PacketQueue::add_verdict_for_all(int verdict) {
+  add_verdict(NFQNL_MSG_VERDICT_BATCH, recent_packet_id_ + (1U << 30), verdict);
+}
+
+// The kernel reports a packet that it has already discarded to the reader, which ignores that.
+void PacketQueue::send_verdicts() {
+  if (!verdicts_.empty()) send(socket_.get(), verdicts_.data(), verdicts_.size(), 0);
+  verdicts_.clear();
+}
+
+void PacketQueue::repeat_all_packets() {
+  for (std::uint32_t count = 0; count <= kMaxQueueLength; ++count) {
+    if (recv(socket_.get(), nullptr, 0, MSG_TRUNC | MSG_DONTWAIT) < 0 && errno != ENOBUFS) break;
+  }
+  add_verdict_for_all(NF_REPEAT);
+  send_verdicts();
+}
+
+}  // namespace tocsin
