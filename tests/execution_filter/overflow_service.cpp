@@ -7,6 +7,7 @@
 #include <linux/seccomp.h>
 #include <netinet/in.h>
 #include <spawn.h>
+#include <sys/epoll.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
@@ -175,6 +176,44 @@ EXPORTED long stack_library(Request request) {
   dlclose(library);
   return sum;
 }
+
+// The text is the path of a copy of the library, which stays loaded.
+static Command loaded_command;
+EXPORTED long load_library(Request request) {
+  loaded_command =
+      reinterpret_cast<Command>(dlsym(dlopen(request.text, RTLD_NOW), "copy_in_library"));
+  return loaded_command == nullptr;
+}
+EXPORTED long call_loaded_library(Request request) { return loaded_command(request); }
+
+// The next three share one socket pair. The first two block until the third has been called.
+static int blocking_pair[2];
+static const int pair_result = socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, blocking_pair);
+constexpr size_t kBlockingWriteBytes = 4 << 20;
+
+EXPORTED long wait_in_epoll(Request /*request*/) {
+  const int queue = epoll_create1(EPOLL_CLOEXEC);
+  epoll_event event{EPOLLIN, {}};
+  epoll_ctl(queue, EPOLL_CTL_ADD, blocking_pair[0], &event);
+  return epoll_wait(queue, &event, 1, 600000) < 0 ? -errno : 1;
+}
+
+EXPORTED long write_blocking(Request /*request*/) {
+  const std::string bytes(kBlockingWriteBytes, 'w');
+  const long count = write(blocking_pair[0], bytes.data(), bytes.size());
+  shutdown(blocking_pair[0], SHUT_WR);
+  return count;
+}
+
+EXPORTED long end_blocking_calls(Request /*request*/) {
+  send(blocking_pair[1], "e", 1, 0);
+  std::string bytes(kBlockingWriteBytes, '\0');
+  return recv(blocking_pair[1], bytes.data(), bytes.size(), MSG_WAITALL);
+}
+
+// The text is the path of the program, which gets the same arguments.
+static char** own_arguments;
+EXPORTED long execute_again(Request request) { return execv(request.text, own_arguments); }
 
 // PR_SET_MDWE with PR_MDWE_REFUSE_EXEC_GAIN, as systemd's MemoryDenyWriteExecute sets it.
 EXPORTED long deny_write_execute(Request /*request*/) { return prctl(65, 1, 0, 0, 0); }
@@ -354,6 +393,13 @@ EXPORTED long fork_and_copy(Request request) {
   return status;
 }
 
+// Returns the ID of a child that runs the shell command, without waiting for it.
+EXPORTED long fork_and_execute(Request request) {
+  const pid_t child = fork();
+  if (child == 0) _exit(execl("/bin/sh", "sh", "-c", request.text, nullptr));
+  return child;
+}
+
 EXPORTED long store_at_null(Request request) {
   decode_shared(nullptr, request);
   return 0;
@@ -386,8 +432,9 @@ static void serve_connection(int connection) {
 }
 
 int main(int argument_count, char** arguments) {
+  own_arguments = arguments;
   if (argument_count > 2) failure_end_time = atol(arguments[2]);
-  const int listener = socket(AF_INET, SOCK_STREAM, 0);
+  const int listener = socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
   const int is_enabled = 1;
   setsockopt(listener, SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled));
   const sockaddr_in address{AF_INET, htons(atoi(arguments[1])), {htonl(INADDR_LOOPBACK)}, {}};

@@ -104,6 +104,37 @@ class Enforcer final : public ExecutionFilterEnforcer {
     return response;
   }
 
+  bool adopt_process(int task_id) override {
+    const std::vector<MemoryMapping> mappings = read_memory_mappings(task_id);
+    if (!plans_.images || mappings.empty()) return false;
+    AddressSpace& space = *get_task(task_id).space;
+    space.is_outdated = true;
+    update_time_ = get_current_time();
+    for (const MemoryMapping& mapping : mappings) {
+      if (!mapping.is_executable || mapping.inode == 0) continue;
+      const std::string module = get_module_name({.path = plans_.images->add_alias(mapping.path)});
+      if (module != kLibcModule && !is_checked_module(module)) continue;
+      const std::string link_name = fmt::format("map_files/{:x}-{:x}", mapping.start, mapping.end);
+      if (const auto version = find_other_version(task_id, module, link_name))
+        space.versions.add_version(*version);
+    }
+    return true;
+  }
+
+  [[nodiscard]] bool has_patches(int task_id) const override {
+    return tasks_.contains(task_id) && tasks_.at(task_id).space->patches.has_active_patch();
+  }
+
+  [[nodiscard]] bool checks_calls(int task_id) const override {
+    return tasks_.contains(task_id) && !get_plans(*tasks_.at(task_id).space).critical_calls.empty();
+  }
+
+  [[nodiscard]] bool is_running_check(int task_id) const override {
+    const std::optional<Registers> registers = read_registers(task_id);
+    return registers && tasks_.contains(task_id) &&
+           tasks_.at(task_id).space->patches.is_runtime_code(registers->rip);
+  }
+
   void end_skipped_writes() override {
     for (auto& [task_id, task] : tasks_) {
       // A task that is not asleep may still be inside the overflowing loop.
@@ -264,12 +295,25 @@ class Enforcer final : public ExecutionFilterEnforcer {
     task.is_loading_module |=
         (module == kLibcModule && task.space->patches.get_runtime_address() != 0) ||
         std::ranges::any_of(plans_.functions, has_module);
-    if (!checked_modules_.contains(plans_.images->remove_alias(module))) return;
-    auto file = open_regular_file(fmt::format("/proc/{}/{}", task_id, link_name));
-    if (!file) return;
-    ModuleVersion version{module, std::make_shared<const FileDescriptor>(std::move(*file))};
-    if (!has_module_version(*plans_.images, version)) task.loading_version = std::move(version);
+    if (!is_checked_module(module)) return;
+    if (auto version = find_other_version(task_id, module, link_name))
+      task.loading_version = std::move(version);
     task.is_loading_module |= task.loading_version || !task.space->versions.is_empty();
+  }
+
+  [[nodiscard]] bool is_checked_module(const std::string& module) const {
+    return checked_modules_.contains(plans_.images->remove_alias(module));
+  }
+
+  // Returns the file that /proc/TASK/link_name leads to, unless it is the build's `module`.
+  [[nodiscard]] std::optional<ModuleVersion> find_other_version(int task_id,
+                                                                const std::string& module,
+                                                                std::string_view link_name) const {
+    auto file = open_regular_file(fmt::format("/proc/{}/{}", task_id, link_name));
+    if (!file) return std::nullopt;
+    ModuleVersion version{module, std::make_shared<const FileDescriptor>(std::move(*file))};
+    if (has_module_version(*plans_.images, version)) return std::nullopt;
+    return version;
   }
 
   EnforcerResponse handle_syscall(int task_id, Task& task) {
@@ -306,7 +350,7 @@ class Enforcer final : public ExecutionFilterEnforcer {
       return EnforcerResponse{true};
     };
     const std::uint64_t address = registers->rip - (number == SIGTRAP ? 1 : 0);
-    if (address - patches.get_runtime_address() < runtime::kStateOffset) {
+    if (patches.is_runtime_code(address)) {
       if (number == SIGTRAP) return handle_request(event.task_id, task, *registers);
       return continue_at(patches.get_runtime_address() + runtime::kRecoveryOffset);
     }

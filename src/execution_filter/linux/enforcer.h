@@ -42,6 +42,14 @@ class ExecutionFilterEnforcer {
   void set_filters(const ExecutionFilterSet& filters, const ReplicaSpec& build,
                    const std::vector<int>& task_ids);
 
+  // For a tracer that has not seen the process map its modules: reads them from /proc, and makes
+  // the process outdated. The caller interrupts all of its tasks. Fails if the task has ended.
+  virtual bool adopt_process(int task_id) = 0;
+  // A task of an updated process can run without a tracer if none of these three is true.
+  [[nodiscard]] virtual bool has_patches(int task_id) const = 0;
+  [[nodiscard]] virtual bool checks_calls(int task_id) const = 0;
+  [[nodiscard]] virtual bool is_running_check(int task_id) const = 0;
+
   // If set, the task of HitAction::EndedProcess stays stopped, and the caller must kill it. Tearing
   // down a process costs as much as patching it.
   bool leaves_hit_process_stopped = false;

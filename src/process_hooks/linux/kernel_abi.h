@@ -41,10 +41,11 @@ struct CgroupNode {
 };
 
 enum ProcessEventType {
-  kCrashEvent,     // A CrashEvent.
-  kExecEvent,      // An ExecEvent.
-  kListenerEvent,  // A TCP socket has started or stopped listening.
-  kSignalEvent,    // A handler has received SIGHUP, SIGUSR1 or SIGUSR2, which may start a reload.
+  kCrashEvent,       // A CrashEvent.
+  kExecEvent,        // An ExecEvent.
+  kListenerEvent,    // A TCP socket has started or stopped listening.
+  kSignalEvent,      // A handler has received SIGHUP, SIGUSR1 or SIGUSR2, which may start a reload.
+  kModuleHoldEvent,  // See ModuleHolds.
 };
 
 struct ProcessEvent {

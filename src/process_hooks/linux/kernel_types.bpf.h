@@ -18,7 +18,30 @@ struct pid {
   unsigned int level;
   struct upid numbers[];
 };
+struct qstr {
+  const unsigned char* name;
+};
+struct dentry {
+  struct qstr d_name;
+};
+struct path {
+  struct dentry* dentry;
+};
+struct inode {
+  long long i_size;
+};
+struct file {
+  struct path f_path;
+  struct inode* f_inode;
+};
+struct fdtable {
+  struct file** fd;
+};
+struct files_struct {
+  struct fdtable* fdt;
+};
 struct mm_struct {
+  struct file* exe_file;
   unsigned long arg_start, arg_end, env_start, env_end;
 };
 typedef struct {
@@ -29,6 +52,8 @@ struct task_struct {
   struct task_struct* group_leader;
   struct pid* thread_pid;
   __u64 start_time;
+  struct files_struct* files;
+  unsigned int ptrace;
   int exit_code;
   sigset_t blocked;
 };

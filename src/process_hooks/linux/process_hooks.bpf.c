@@ -8,7 +8,7 @@ char LICENSE[] SEC("license") = "GPL";  // The kernel requires it for the helper
 
 enum { SIGHUP = 1, SIGILL = 4, SIGTRAP = 5, SIGABRT = 6, SIGBUS = 7, SIGFPE = 8, SIGUSR1 = 10 };
 enum { SIGSEGV = 11, SIGUSR2 = 12, SIGSYS = 31, SIG_DFL = 0, SIG_IGN = 1, SI_KERNEL = 0x80 };
-enum { SYS_exit_group = 231, kReturnOpcode = 0xc3 };
+enum { SIGKILL = 9, SYS_exit_group = 231, kReturnOpcode = 0xc3 };
 static const __u64 kMaxHandlerTimeNs = 5000000000;
 static const __u64 kMinSignalIntervalNs = 100000000;
 
@@ -144,6 +144,10 @@ SEC("tp_btf/sched_process_exit")
 int BPF_PROG(observe_exit, struct task_struct* task) {
   const __u32 service_id = find_current_service();
   if (!service_id) return 0;
+  // An execution filter has killed it. The restart follows as after a crash.
+  struct ServiceFault* fault = bpf_map_lookup_elem(&service_faults, &service_id);
+  if (fault && task->ptrace && task->exit_code == SIGKILL)
+    fault->crash_time_ns = bpf_ktime_get_boot_ns();
   struct CrashEvent* event = bpf_task_storage_get(&handled_faults, task, 0, 0);
   if (!event || !event->signal_number ||
       bpf_ktime_get_boot_ns() - event->header.time_ns > kMaxHandlerTimeNs)

@@ -10,6 +10,7 @@
 
 #include "platform/random.h"
 #include "process_hooks/linux/kernel_abi.h"
+#include "process_hooks/linux/module_holds.h"
 #include "process_hooks/process_hooks.skel.h"
 
 namespace tocsin {
@@ -131,7 +132,9 @@ Result<std::unique_ptr<ProcessHooks>> ProcessHooks::load(const Path& pin_directo
   filesystem::remove_all(pin_directory / kLinkDirectory, error);
   filesystem::rename(pin_directory / kStagedLinkDirectory, pin_directory / kLinkDirectory, error);
   if (error) return make_error("cannot pin in {}: {}", pin_directory.string(), error.message());
+  TOCSIN_RETURN_IF_ERROR(ModuleHolds::load(pin_directory));
   auto hooks = std::make_unique<ProcessHooks>();
+  hooks->pin_directory_ = pin_directory;
   hooks->cgroup_nodes_ = duplicate_map(skeleton->maps.cgroup_nodes);
   hooks->followed_cgroups_ = duplicate_map(skeleton->maps.followed_cgroups);
   hooks->service_cgroups_ = duplicate_map(skeleton->maps.service_cgroups);
@@ -140,6 +143,7 @@ Result<std::unique_ptr<ProcessHooks>> ProcessHooks::load(const Path& pin_directo
 }
 
 void ProcessHooks::unload(const Path& pin_directory) {
+  ModuleHolds::unload(pin_directory);
   std::error_code error;
   for (const char* name : {kLinkDirectory, kStagedLinkDirectory})
     filesystem::remove_all(pin_directory / name, error);
@@ -182,6 +186,7 @@ void ProcessHooks::detach_service(std::uint32_t service_id, const Path& cgroup_d
   if (!path) return;
   std::vector<PathNode> nodes = read_path_nodes(cgroup_nodes_.get(), *path);
   if (std::exchange(nodes.back().value.service_id, 0) != service_id) return;
+  ModuleHolds::remove_service(pin_directory_, service_id);
   for (PathNode& node : nodes) {
     if (--node.value.user_count != 0) {
       std::ignore = update_map(cgroup_nodes_, node.key, node.value);

@@ -27,6 +27,7 @@ class ProcessHooks {
   void detach_service(std::uint32_t service_id, const Path& cgroup_directory);
 
  private:
+  Path pin_directory_;
   FileDescriptor cgroup_nodes_;
   FileDescriptor followed_cgroups_;
   FileDescriptor service_cgroups_;

@@ -21,6 +21,7 @@ class LiveFilters {
   void set_fatal_hit_handler(std::function<void(int task_id)> handler) {
     enforcer_->on_fatal_hit = std::move(handler);
   }
+  [[nodiscard]] ExecutionFilterEnforcer& get_enforcer() { return *enforcer_; }
   void set_filters(const FilterUpdate& update);
   void set_build(const ReplicaSpec& build);
   [[nodiscard]] bool is_waiting_for_build() const {

@@ -122,6 +122,23 @@ class PatchedProcess::Mapper {
     return true;
   }
 
+  // Returns the runtime that an earlier tracer has left, with its initial state, or 0. Only about
+  // 20 runtimes fit near a module.
+  std::uint64_t reset_disabled_runtime() {
+    for (const MemoryMapping& code : modules_.get_mappings()) {
+      const std::uint64_t address = code.end - runtime::kStateOffset;
+      if (code.is_executable && code.path.empty() && address >= code.start &&
+          read_task_word(task_id_, code.end + offsetof(runtime::State, is_disabled)) == 1 &&
+          read_task_memory(task_id_, address, sizeof(kRuntimeImage)) ==
+              ByteView(kRuntimeImage, sizeof(kRuntimeImage)) &&
+          inject_call({SYS_madvise,
+                       {code.end, kRuntimeBytes - runtime::kStateOffset, MADV_DONTNEED}}) == 0) {
+        return address;
+      }
+    }
+    return 0;
+  }
+
   Result<> write_memory(std::uint64_t address, ByteView content) const {
     if (overwrite_task_memory(task_id_, address, content)) return {};
     return make_system_error("cannot write address={:#x} of task_id={}", address, task_id_);
@@ -226,6 +243,7 @@ void PatchedProcess::apply_plans(int task_id, const FunctionPlans& plans, BuildI
     for (const auto& plan : plans) handle_failure(*plan, error);
     return;
   }
+  const bool was_disabled = runtime_address_ != 0 && !has_active_patch();
   const std::set current_plans(plans.begin(), plans.end());
   std::set<const FunctionPlan*> installed_plans;
   for (InstalledPatch& patch : patches_) {
@@ -243,13 +261,25 @@ void PatchedProcess::apply_plans(int task_id, const FunctionPlans& plans, BuildI
   std::erase_if(new_plans, [&](const auto& plan) {
     return installed_plans.contains(plan.get()) || !find_module_base(mapper.get_modules(), *plan);
   });
+  if (runtime_address_ == 0 && !new_plans.empty())
+    runtime_address_ = mapper.reset_disabled_runtime();
   while (!install_plans(mapper, new_plans, handle_failure)) {
   }
-  if (runtime_address_ == 0 || std::ranges::none_of(plans, has_format_hook)) return;
-  const std::uint64_t function = find_vsnprintf(task_id, mapper.get_modules(), images);
-  std::ignore = mapper.write_memory(
-      runtime_address_ + runtime::kStateOffset + offsetof(runtime::State, vsnprintf_address),
-      {reinterpret_cast<const char*>(&function), sizeof(function)});
+  if (runtime_address_ == 0) return;
+  const auto write_state = [&](std::size_t offset, std::uint64_t value) {
+    std::ignore = mapper.write_memory(runtime_address_ + runtime::kStateOffset + offset,
+                                      {reinterpret_cast<const char*>(&value), sizeof(value)});
+  };
+  if (!has_active_patch()) write_state(offsetof(runtime::State, is_disabled), 1);
+  if (has_active_patch() && was_disabled) write_state(offsetof(runtime::State, is_disabled), 0);
+  if (std::ranges::any_of(plans, has_format_hook)) {
+    write_state(offsetof(runtime::State, vsnprintf_address),
+                find_vsnprintf(task_id, mapper.get_modules(), images));
+  }
+}
+
+bool PatchedProcess::has_active_patch() const {
+  return std::ranges::any_of(patches_, &InstalledPatch::is_active);
 }
 
 // The runtime follows the first trampolines in their mapping, which saves two injected calls.

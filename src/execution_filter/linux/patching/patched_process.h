@@ -30,6 +30,10 @@ class PatchedProcess {
   // 0 until the first patch.
   [[nodiscard]] std::uint64_t get_runtime_address() const { return runtime_address_; }
   [[nodiscard]] AddressRange get_runtime_range() const;
+  [[nodiscard]] bool is_runtime_code(std::uint64_t address) const {
+    return runtime_address_ != 0 && address - runtime_address_ < runtime::kStateOffset;
+  }
+  [[nodiscard]] bool has_active_patch() const;
   // Where the instruction at `address` has moved to, and where a moved instruction came from.
   [[nodiscard]] std::optional<std::uint64_t> find_trampoline_address(std::uint64_t address) const;
   [[nodiscard]] std::optional<std::uint64_t> find_original_address(std::uint64_t address) const;

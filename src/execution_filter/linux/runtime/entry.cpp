@@ -85,6 +85,7 @@ bool run_steps(Context& context, const Hook& hook, ThreadRecord& thread) {
 }  // namespace
 
 extern "C" [[gnu::used]] void run_hook(Context& context) {
+  if (runtime_state.is_disabled) return;
   const auto& hook = *reinterpret_cast<const Hook*>(context.return_address + context.hook_distance);
   std::uint64_t thread_pointer = 0;
   asm("mov %%fs:0, %0" : "=r"(thread_pointer));

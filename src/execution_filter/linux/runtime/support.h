@@ -32,6 +32,7 @@ inline void watch_range(std::uint64_t begin, std::uint64_t end) {
 
 // Returns true if the instruction must be skipped.
 inline bool call_tracer(Request request, const Hook& hook, std::uint64_t value) {
+  if (__atomic_load_n(&runtime_state.is_disabled, __ATOMIC_RELAXED)) return false;
   std::uint64_t result = 0;
   asm volatile("int3"
                : "+a"(result)

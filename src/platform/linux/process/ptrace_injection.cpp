@@ -60,7 +60,9 @@ int SyscallInjector::step_until_stop() {
     if (info.si_code != CLD_TRAPPED) break;
     const int status = info.si_status;
     waitid(P_PID, task_id_, &info, WSTOPPED | WNOHANG | __WALL);
-    has_suppressed_stop_signal_ |= (status & 0xff) == SIGSTOP;
+    // A SIGSTOP from the kernel is a kernel program's request to the tracer, which has that too.
+    has_suppressed_stop_signal_ |=
+        (status & 0xff) == SIGSTOP && read_signal_info(task_id_).code != SI_KERNEL;
     return status;
   }
   saved_registers_.reset();

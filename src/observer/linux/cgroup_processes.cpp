@@ -1,0 +1,24 @@
+#include "observer/linux/cgroup_processes.h"
+
+#include "common/text.h"
+
+namespace tocsin {
+
+std::vector<int> list_cgroup_processes(const Path& directory) {
+  std::vector<int> process_ids;
+  for (const std::string& line :
+       split_words(read_file(directory / "cgroup.procs").value_or(""), "\n")) {
+    if (const int process_id = std::stoi(line); process_id != 0) process_ids.push_back(process_id);
+  }
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error);
+       !error && entry != std::filesystem::directory_iterator(); entry.increment(error)) {
+    std::error_code ignored_error;
+    if (!entry->is_directory(ignored_error)) continue;
+    const std::vector<int> child_ids = list_cgroup_processes(entry->path());
+    process_ids.insert(process_ids.end(), child_ids.begin(), child_ids.end());
+  }
+  return process_ids;
+}
+
+}  // namespace tocsin

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "platform/linux/process/ptrace.h"
+
+// Stops a seized task before an execve. A seccomp filter would do that too, but it cannot be
+// removed again. The breakpoints replace the first byte of `mov $NUMBER, %eax; syscall`, which is
+// how glibc and musl make the call, and are recognised by the remaining bytes. So they need no
+// bookkeeping.
+namespace tocsin {
+
+// Inserts or removes them in the executable and the C library of the stopped task.
+void set_exec_breakpoints(int task_id, bool is_enabled);
+
+// If `event` is such a breakpoint, gives the task the registers of a Seccomp stop and returns true.
+// Resuming it without a signal then makes the call, unless skip_syscall precedes that.
+[[nodiscard]] bool enter_exec_call(const TaskEvent& event);
+
+// For a task at its NewVforkTask event: whether the child's execve may pass no breakpoint, because
+// the runtime makes its own system calls, as Go's does.
+[[nodiscard]] bool may_bypass_exec_breakpoints(int task_id);
+
+}  // namespace tocsin

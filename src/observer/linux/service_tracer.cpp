@@ -1,0 +1,302 @@
+#include "observer/linux/service_tracer.h"
+
+#include <linux/kcmp.h>
+#include <sys/ptrace.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "observer/linux/exec_breakpoints.h"
+#include "platform/clock.h"
+
+namespace tocsin {
+namespace {
+
+using namespace std::chrono_literals;
+
+// PTRACE_O_TRACESECCOMP would change what the service's own SECCOMP_RET_TRACE does.
+constexpr long kTraceOptions = PTRACE_O_EXITKILL | PTRACE_O_TRACESYSGOOD | PTRACE_O_TRACEFORK |
+                               PTRACE_O_TRACEVFORK | PTRACE_O_TRACECLONE | PTRACE_O_TRACEEXEC;
+// The other threads stay stopped this long for one in disk I/O or vfork, and for a runnable one.
+constexpr Duration kBlockedThreadTimeout = 20ms;
+constexpr Duration kRunnableThreadTimeout = 2s;
+constexpr Duration kDetachRetryDelay = 1ms;
+constexpr int kMaxEventBatchCount = 256;
+// After a detach these would end or stop the process.
+constexpr std::uint64_t kTracerSignalMask =
+    1U << (SIGTRAP - 1) | 1U << (SIGILL - 1) | 1U << (SIGSEGV - 1) | 1U << (SIGSTOP - 1);
+
+std::set<int> list_threads(int process_id) {
+  std::set<int> task_ids;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/task", process_id), error);
+       !error && entry != std::filesystem::directory_iterator(); entry.increment(error)) {
+    task_ids.insert(std::stoi(entry->path().filename()));
+  }
+  return task_ids;
+}
+
+bool has_ended(int task_id) {
+  const char state = read_task_state(task_id);
+  return state == 'Z' || state == 'X';
+}
+
+// Such a child gets its patches with its parent, and is about to call execve or to exit.
+bool is_vfork_child(int process_id) {
+  return syscall(SYS_kcmp, process_id, read_status_number(process_id, "PPid"), KCMP_VM, 0, 0) == 0;
+}
+
+// The SIGSTOP of a hold, or the SIGCONT that has ended one.
+bool is_hold_signal(const TaskEvent& event) {
+  if (event.kind != TaskEventKind::Signal || (event.value != SIGSTOP && event.value != SIGCONT))
+    return false;
+  siginfo_t info{};
+  ptrace(PTRACE_GETSIGINFO, event.task_id, nullptr, &info);
+  if (event.value == SIGSTOP) return info.si_code == SI_KERNEL;
+  return info.si_code == SI_QUEUE && info.si_value.sival_int == getpid();
+}
+
+// The value identifies the sender also in another PID namespace.
+void continue_process(int process_id) { sigqueue(process_id, SIGCONT, {.sival_int = getpid()}); }
+
+bool is_exec_entry(const TaskEvent& event) {
+  const auto registers =
+      event.kind == TaskEventKind::Syscall ? read_registers(event.task_id) : std::nullopt;
+  return registers && is_syscall_entry(*registers) &&
+         (registers->orig_rax == SYS_execve || registers->orig_rax == SYS_execveat);
+}
+
+}  // namespace
+
+int find_live_thread(int process_id) {
+  if (!has_ended(process_id)) return process_id;
+  const std::set<int> task_ids = list_threads(process_id);
+  const auto task_id = std::ranges::find_if_not(task_ids, has_ended);
+  return task_id == task_ids.end() ? process_id : *task_id;
+}
+
+bool ServiceTracer::update_processes(const std::set<int>& process_ids,
+                                     const std::function<void(LiveFilters&)>& change_filters) {
+  bool have_all_stopped = true;
+  std::set<int> seized_process_ids;
+  for (const int process_id : process_ids) untraceable_processes_.erase(process_id);
+  // A thread that is seized during a clone gets an untraced child, which the next round finds.
+  for (std::set<int> remaining_ids = process_ids; !remaining_ids.empty();) {
+    std::set<int> task_ids;
+    std::erase_if(remaining_ids, [&](int process_id) {
+      std::set<int> thread_ids = seize_threads(process_id);
+      if (thread_ids.empty()) return true;
+      seized_process_ids.insert(process_id);
+      task_ids.merge(thread_ids);
+      return false;
+    });
+    have_all_stopped &= queue_first_events(std::move(task_ids));
+  }
+  for (const int process_id : process_ids) {
+    // The SIGSTOP of a process that was traced all along never takes effect.
+    if (holds_.take_hold(process_id) &&
+        (seized_process_ids.contains(process_id) || untraceable_processes_.contains(process_id))) {
+      continue_process(process_id);
+    }
+  }
+  if (change_filters) change_filters(filters_);
+  std::set<int> adopted_process_ids;
+  for (auto& [task_id, task] : tasks_) {
+    if (!process_ids.contains(task.process_id)) continue;
+    task.state = TaskState::Outdated;
+    interrupt_task(task_id);
+    if (breakpoint_process_ids_) breakpoint_process_ids_->erase(task.process_id);
+    if (!adopted_process_ids.contains(task.process_id) &&
+        filters_.get_enforcer().adopt_process(task_id)) {
+      adopted_process_ids.insert(task.process_id);
+    }
+  }
+  return have_all_stopped;
+}
+
+std::set<int> ServiceTracer::seize_threads(int process_id) {
+  std::set<int> task_ids = list_threads(process_id);
+  std::erase_if(task_ids, [&](int task_id) { return tasks_.contains(task_id); });
+  if (task_ids.empty() || is_vfork_child(process_id)) return {};
+  // A thread without this tracer would not survive the checks' traps, so it is all or none.
+  for (const int task_id : task_ids) {
+    const int tracer_id = read_status_number(task_id, "TracerPid");
+    if (tracer_id == 0 || tracer_id == getpid()) continue;
+    untraceable_processes_[process_id] =
+        fmt::format("pid={} is already traced by tracer_pid={}", process_id, tracer_id);
+    return {};
+  }
+  std::erase_if(task_ids, [&](int task_id) {
+    if (ptrace(PTRACE_SEIZE, task_id, nullptr, kTraceOptions) == 0) {
+      interrupt_task(task_id);
+      add_task(task_id, {process_id});
+      return false;
+    }
+    const Error error = make_system_error("cannot trace pid={}", process_id).value();
+    // The child of a traced task is traced already, and its parent's event announces it.
+    if (!is_unreaped_task(task_id) && !has_ended(task_id))
+      untraceable_processes_[process_id] = error.message;
+    return true;
+  });
+  return task_ids;
+}
+
+bool ServiceTracer::queue_first_events(std::set<int> task_ids) {
+  const TimePoint start_time = get_current_time();
+  while (!task_ids.empty()) {
+    std::ignore = child_signals_.take_signal();
+    while (const auto event = poll_task_event(0)) {
+      queued_events_.push_back(*event);
+      task_ids.erase(event->task_id);
+      if (event->kind == TaskEventKind::Exec) task_ids.erase(event->value);
+    }
+    pollfd entry{get_descriptor(), POLLIN, 0};
+    if (task_ids.empty() || poll_descriptors({&entry, 1}, kBlockedThreadTimeout)) continue;
+    std::erase_if(task_ids, has_ended);
+    const bool is_any_runnable =
+        std::ranges::any_of(task_ids, [](int task_id) { return read_task_state(task_id) != 'D'; });
+    if (!is_any_runnable || get_current_time() - start_time > kRunnableThreadTimeout) break;
+  }
+  return task_ids.empty();
+}
+
+Duration ServiceTracer::get_poll_timeout() const {
+  if (!queued_events_.empty()) return Duration::zero();
+  if (!is_tracing()) return Duration::max();
+  const Duration retry_timeout =
+      detach_retry_time_ ? *detach_retry_time_ - get_current_time() : Duration::max();
+  return std::min({retry_timeout, timeouts_.get_poll_timeout(), filters_.get_poll_timeout()});
+}
+
+void ServiceTracer::process_events() {
+  std::ignore = child_signals_.take_signal();
+  for (int count = 0; is_tracing() || !queued_events_.empty(); ++count) {
+    if (queued_events_.empty()) {
+      std::optional<TaskEvent> event = filters_.take_deferred_event();
+      if (event && !tasks_.contains(event->task_id))  // Its parent was killed.
+        add_task(event->task_id, {read_status_number(event->task_id, "Tgid")});
+      if (!event) event = poll_task_event(0);
+      if (!event) break;
+      queued_events_.push_back(*event);
+    }
+    if (count == kMaxEventBatchCount) break;
+    const TaskEvent event = queued_events_.front();
+    queued_events_.pop_front();
+    handle_event(event);
+  }
+  filters_.report_progress();
+  if (!is_tracing()) return;
+  timeouts_.expire_calls(task_ids_);
+  if (!detach_retry_time_ || get_current_time() < *detach_retry_time_) return;
+  detach_retry_time_.reset();
+  for (const auto& [task_id, task] : tasks_) {
+    if (task.state == TaskState::Detaching && !transfers_.is_following(task_id))
+      interrupt_task(task_id);
+  }
+}
+
+std::set<int> ServiceTracer::list_traced_processes() const {
+  std::set<int> process_ids;
+  for (const auto& [task_id, task] : tasks_) process_ids.insert(task.process_id);
+  return process_ids;
+}
+
+void ServiceTracer::add_task(int task_id, const Task& task) {
+  tasks_[task_id] = task;
+  task_ids_.insert(task_id);
+}
+
+void ServiceTracer::remove_task(int task_id) {
+  const TaskEvent termination{task_id, TaskEventKind::Exited};
+  timeouts_.observe_event(termination);
+  transfers_.observe_event(termination);
+  filters_.handle_event(termination);
+  filters_.remove_process(task_id);
+  tasks_.erase(task_id);
+  task_ids_.erase(task_id);
+  if (breakpoint_process_ids_) breakpoint_process_ids_->erase(task_id);
+}
+
+void ServiceTracer::handle_event(TaskEvent event) {
+  const int task_id = event.task_id;
+  if (event.is_termination()) return remove_task(task_id);
+  if (filters_.defer_event(event)) return;
+  if (!tasks_.contains(task_id)) add_task(task_id, {read_status_number(task_id, "Tgid")});
+  Task& task = tasks_.at(task_id);
+
+  if (is_hold_signal(event)) event = {task_id, TaskEventKind::Interrupted};
+  if (event.kind == TaskEventKind::Interrupted && holds_.take_hold(task.process_id))
+    update_processes({task.process_id});
+  if (enter_exec_call(event) || (task.is_awaiting_exec && is_exec_entry(event))) {
+    event = {task_id, TaskEventKind::Seccomp};
+    task.is_awaiting_exec = false;
+  }
+  timeouts_.observe_event(event);
+  transfers_.observe_event(event);
+  if (event.is_task_creation()) add_child(event, task);
+  if (event.kind == TaskEventKind::Exec) {
+    if (event.value != task_id) remove_task(event.value);
+    task = {task_id};
+    if (breakpoint_process_ids_) breakpoint_process_ids_->erase(task_id);
+  }
+
+  if (event.kind == TaskEventKind::Interrupted) restart_interrupted_syscall(task_id);
+  if (task.state != TaskState::Current && event.kind == TaskEventKind::Interrupted) {
+    if (update_task(event, task)) return;
+  } else {
+    // Any stop cancels an interrupt. A group-stop ends with an Interrupted event by itself.
+    if (task.state != TaskState::Current && event.kind != TaskEventKind::GroupStop &&
+        !transfers_.is_following(task_id)) {
+      interrupt_task(task_id);
+    }
+    if (filters_.handle_event(event)) return;
+  }
+  const bool should_stop =
+      task.is_awaiting_exec || timeouts_.is_following(task_id) || transfers_.is_following(task_id);
+  resume_transparently(event, should_stop ? ResumeMode::StopAtSyscall : ResumeMode::Continue);
+}
+
+void ServiceTracer::add_child(const TaskEvent& event, const Task& parent) {
+  const int child_id = event.value;
+  if (tasks_.contains(child_id) || !is_unreaped_task(child_id)) return;
+  const bool is_thread = is_thread_of_process(child_id, parent.process_id);
+  add_task(child_id, {is_thread ? parent.process_id : child_id, parent.state,
+                      event.kind == TaskEventKind::NewVforkTask &&
+                          filters_.get_enforcer().checks_calls(event.task_id) &&
+                          may_bypass_exec_breakpoints(event.task_id)});
+}
+
+bool ServiceTracer::update_task(const TaskEvent& event, Task& task) {
+  const int task_id = event.task_id;
+  // The service's own filter might kill it for an injected call. Its own code does not run here.
+  ptrace(PTRACE_SETOPTIONS, task_id, nullptr, kTraceOptions | PTRACE_O_SUSPEND_SECCOMP);
+  filters_.handle_event(event);
+  ptrace(PTRACE_SETOPTIONS, task_id, nullptr, kTraceOptions);
+
+  const ExecutionFilterEnforcer& enforcer = filters_.get_enforcer();
+  const bool checks_calls = enforcer.checks_calls(task_id);
+  if (checks_calls && !breakpoint_process_ids_) breakpoint_process_ids_.emplace();
+  if (breakpoint_process_ids_ && breakpoint_process_ids_->insert(task.process_id).second)
+    set_exec_breakpoints(task_id, checks_calls);
+
+  const bool stays_traced = !may_detach_ || checks_calls || enforcer.has_patches(task_id);
+  task.state = stays_traced ? TaskState::Current : TaskState::Detaching;
+  return !stays_traced && try_detach_task(task_id);
+}
+
+bool ServiceTracer::try_detach_task(int task_id) {
+  if (transfers_.is_following(task_id)) return false;
+  if (filters_.get_enforcer().is_running_check(task_id) ||
+      (read_signal_set(task_id, "SigPnd") & ~read_signal_set(task_id, "SigBlk") &
+       kTracerSignalMask) != 0) {
+    if (!detach_retry_time_) detach_retry_time_ = get_current_time() + kDetachRetryDelay;
+    return false;
+  }
+  // It fails for a task that has been killed, whose termination is then still to be received.
+  if (ptrace(PTRACE_DETACH, task_id, nullptr, nullptr) == 0) remove_task(task_id);
+  return true;
+}
+
+}  // namespace tocsin

@@ -1,0 +1,80 @@
+// Stops a service's process when it has executed or mapped a module that has an execution filter.
+#include "process_hooks/linux/events.bpf.h"
+#include "process_hooks/linux/module_holds_abi.h"
+// libbpf's headers need the kernel's.
+#include <bpf/bpf_tracing.h>
+
+char LICENSE[] SEC("license") = "GPL";  // The kernel requires it for the helpers used here.
+
+enum { SYS_mmap = 9, SYS_execve = 59, SYS_execveat = 322 };
+enum { PROT_EXEC = 4, MAP_ANONYMOUS = 0x20, SIGSTOP = 19 };
+
+struct {
+  __uint(type, BPF_MAP_TYPE_HASH);
+  __uint(max_entries, kServiceIdLimit);
+  __uint(map_flags, BPF_F_NO_PREALLOC);
+  __uint(pinning, LIBBPF_PIN_BY_NAME);
+  __type(key, __u32);
+  __type(value, struct HeldModuleTable);
+} held_modules SEC(".maps");
+// It is an LRU map, because the entry of a process that dies stays while no observer runs.
+DEFINE_PINNED_MAP(held_processes, BPF_MAP_TYPE_LRU_HASH, struct HeldProcess, __u64, 16384);
+
+// Returns the file whose code the finished call has mapped, or null.
+static __always_inline const struct file* find_mapped_file(const struct task_struct* task,
+                                                           const struct pt_regs* registers) {
+  const __u64 number = registers->orig_rax;
+  if (number == SYS_execve || number == SYS_execveat) return BPF_CORE_READ(task, mm, exe_file);
+  if (number != SYS_mmap || !(registers->rdx & PROT_EXEC) || (registers->r10 & MAP_ANONYMOUS))
+    return 0;
+  struct file** const files = BPF_CORE_READ(task, files, fdt, fd);
+  const struct file* file = 0;
+  bpf_probe_read_kernel(&file, sizeof file, files + (__u32)registers->r8);
+  return file;
+}
+
+static __noinline __u64 hash_file_name(const struct file* file) {
+  char name[kModuleNameBytes] = {};
+  bpf_probe_read_kernel_str(name, sizeof name, BPF_CORE_READ(file, f_path.dentry, d_name.name));
+  return hash_module_name(name);
+}
+
+// It is global, so that the verifier examines its loop only once.
+__noinline int is_held_module(__u32 service_id, __u64 name_hash, __u64 size_bytes, int is_traced) {
+  const struct HeldModuleTable* table = bpf_map_lookup_elem(&held_modules, &service_id);
+  for (int index = 0; table && index < kMaxHeldModuleCount; ++index) {
+    if (index >= table->entry_count) break;
+    const struct HeldModuleEntry* entry = &table->entries[index];
+    if (entry->needs_tracer && !is_traced) continue;
+    if (entry->name_hash == name_hash || (size_bytes && entry->size_bytes == size_bytes)) return 1;
+  }
+  return 0;
+}
+
+// The signal arrives before the thread returns to user space.
+SEC("tp_btf/sys_exit")
+int BPF_PROG(hold_process, void* raw_registers, long result) {
+  const __u32 service_id = find_current_service();
+  if (!service_id || !bpf_map_lookup_elem(&held_modules, &service_id)) return 0;
+  const struct task_struct* task = bpf_get_current_task_btf();
+  struct pt_regs registers;
+  bpf_probe_read_kernel(&registers, sizeof registers, raw_registers);
+  const struct file* file = result >= 0 ? find_mapped_file(task, &registers) : 0;
+  if (!file && task->ptrace) return 0;
+
+  const struct HeldProcess process = {service_id, get_process_id(service_id)};
+  const __u64 start_time = task->group_leader->start_time;
+  const __u64* held_start_time = bpf_map_lookup_elem(&held_processes, &process);
+  // Someone else's SIGCONT lets a held process finish one more call, but not use its result.
+  if (held_start_time && *held_start_time == start_time) bpf_send_signal_thread(SIGSTOP);
+  if (!file) return 0;
+
+  const bool is_library = registers.orig_rax == SYS_mmap;
+  const __u64 size_bytes = is_library ? BPF_CORE_READ(file, f_inode, i_size) : 0;
+  if (!is_held_module(service_id, hash_file_name(file), size_bytes, task->ptrace != 0)) return 0;
+  bpf_map_update_elem(&held_processes, &process, &start_time, BPF_ANY);
+  bpf_send_signal_thread(SIGSTOP);
+  struct ProcessEvent event = {};
+  submit_event(service_id, kModuleHoldEvent, &event, sizeof event);
+  return 0;
+}
