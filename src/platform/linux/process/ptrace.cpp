@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <sys/ptrace.h>
-#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <sys/wait.h>
@@ -156,24 +155,7 @@ void rewind_interrupted_syscall(int task_id) {
 
 void restart_interrupted_syscall(int task_id) { restart_unless_handled(task_id, -EINTR); }
 
-namespace {
-
-// Only a core limit of 1 disables a core_pattern pipe, and a replica inherits a hard limit of 0.
-bool would_dump_core(int task_id, int signal_number) {
-  constexpr std::array kCoreSignals = {SIGABRT, SIGBUS, SIGFPE,  SIGILL,  SIGQUIT,
-                                       SIGSEGV, SIGSYS, SIGTRAP, SIGXCPU, SIGXFSZ};
-  rlimit limit{};
-  return std::ranges::count(kCoreSignals, signal_number) > 0 &&
-         getrlimit(RLIMIT_CORE, &limit) == 0 && limit.rlim_max == 0 &&
-         !has_signal_handler(task_id, signal_number) &&
-         (read_signal_set(task_id, "SigIgn") >> (signal_number - 1) & 1) == 0;
-}
-
-}  // namespace
-
 void resume_replica_task(const TaskEvent& event, ResumeMode mode) {
-  if (event.kind == TaskEventKind::Signal && would_dump_core(event.task_id, event.value))
-    return resume_task(event.task_id, mode, SIGKILL);
   if (event.kind == TaskEventKind::Signal) restart_unless_handled(event.task_id, kRestartBlock);
   resume_transparently(event, mode);
 }

@@ -87,7 +87,6 @@ void rewind_interrupted_syscall(int task_id);
 void restart_interrupted_syscall(int task_id);
 // Like resume_transparently, but a wait that a signal interrupted restarts in full, not as
 // restart_syscall, whose arguments /proc does not show.
-// A signal that would start a core dump becomes SIGKILL.
 void resume_replica_task(const TaskEvent& event, ResumeMode mode = ResumeMode::Continue);
 
 [[nodiscard]] std::optional<Registers> read_registers(int task_id);

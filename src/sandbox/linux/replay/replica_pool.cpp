@@ -5,6 +5,7 @@
 #include <functional>
 #include <list>
 
+#include "sandbox/linux/confinement/core_limit.h"
 #include "sandbox/linux/confinement/owner_confinement.h"
 #include "sandbox/linux/confinement/sandbox.h"
 #include "sandbox/linux/confinement/syscall_policy.h"
@@ -186,6 +187,7 @@ class SandboxPool final : public ReplicaPool {
 Result<std::unique_ptr<ReplicaPool>> ReplicaPool::create(ReplicaSpec spec,
                                                          const ReplicaPoolOptions& options) {
   if (!spec.setup_error.empty()) return make_error("{}", spec.setup_error);
+  TOCSIN_RETURN_IF_ERROR(check_core_limit());
   TOCSIN_ASSIGN_OR_RETURN(policy, compile_replica_policy(spec.user_id == 0));
   SystemFiles system_files(spec, options.confine_caller);
   TOCSIN_ASSIGN_OR_RETURN(launcher_socket, options.confine_caller ? confine_pool_owner(spec, policy)
