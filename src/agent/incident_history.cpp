@@ -90,6 +90,11 @@ void IncidentHistory::record_crash(const std::string& service, const std::string
 void IncidentHistory::add_event(const nlohmann::json& event) {
   if (event.at("event") == "crash_unexplained")
     return record_crash(event.value("service", ""), event.value("reason", ""));
+  if (event.value("may_hold_credential", false)) {
+    (*history_.mutable_credential_alert_ids())[event.value("service", "")] =
+        event.value("alert_id", "");
+    save_history();
+  }
   if (!event.contains("filter_id")) return;
   fleet_wire::BugReport& bug = find_or_add_bug(
       event.value("service", ""), decode_hex(event.value("filter_id", "")).value_or(""));
@@ -143,6 +148,7 @@ void IncidentHistory::acknowledge_attacks() {
     bug.clear_sources();
   }
   history_.clear_crashes();
+  history_.clear_credential_alert_ids();
   save_history();
 }
 

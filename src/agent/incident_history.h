@@ -29,6 +29,9 @@ class IncidentHistory {
 
   [[nodiscard]] const auto& get_bugs() const { return history_.bugs(); }
   [[nodiscard]] const auto& get_unexplained_crashes() const { return history_.crashes(); }
+  [[nodiscard]] const auto& get_credential_alert_ids() const {
+    return history_.credential_alert_ids();
+  }
   // Empty unless the service has crashed without an alert.
   [[nodiscard]] std::string get_unexplained_crash(std::string_view service) const;
 

@@ -100,6 +100,7 @@ void ProtectedService::handle_detection(Detection detection) {
       detection.source != DetectionSource::Screening || config_.guard.mode == GuardMode::Observe;
   Proof proof = record_proof(finding.alert, finding.bug);
   nlohmann::json fields{{"detector", to_string(detection.source)}};
+  if (finding.may_hold_credential) fields["may_hold_credential"] = true;
   if (detection.is_attributed) {
     fields.update(
         {{"client", to_string(detection.client)}, {"reached_service", has_reached_service}});

@@ -252,6 +252,12 @@ std::vector<std::string> list_host_warnings(const Agent& agent) {
       add_warning("the former service=" + crash.service() + " crashed without an alert",
                   crash.reason());
   }
+  for (const auto& [service, alert_id] : agent.get_incidents().get_credential_alert_ids()) {
+    warnings.push_back(fmt::format(
+        "service={} may have sent a credential to every host, because its exploit needs one: find "
+        "it with `tocsin alert show {}`, change it, and run `tocsin alert acknowledge`",
+        service, alert_id));
+  }
   add_warning("the roster has a new peer port", agent.get_listen_error());
   add_warning("the last reload was refused", agent.get_reload_error());
   add_warning("a peer offers a newer roster", agent.get_roster_error());

@@ -21,6 +21,13 @@ Result<Protocol> parse_protocol(std::string_view text) {
   return make_error(R"(expected "tcp" or "udp")");
 }
 
+Result<CredentialDisclosure> parse_credential_disclosure(std::string_view text) {
+  if (text == "when-needed") return CredentialDisclosure::WhenNeeded;
+  if (text == "never") return CredentialDisclosure::Never;
+  if (text == "always") return CredentialDisclosure::Always;
+  return make_error(R"(expected "when-needed", "never" or "always")");
+}
+
 Result<bool> parse_is_big_endian(std::string_view text) {
   if (text != "big" && text != "little") {
     return make_error(R"(expected "big" or "little")");
@@ -121,6 +128,8 @@ void read_replica_settings(TableReader& reader, ReplicaSettings& settings) {
                         fmt::format("expected at most {} messages of 1 to {} bytes in total",
                                     kMaxLoginMessageCount, kMaxBoundValueBytes));
   }
+  reader.read_parsed("publish_credentials", settings.credential_disclosure,
+                     parse_credential_disclosure);
   reader.read_bytes("authentication_prefix", settings.authentication_prefix);
   reader.read_boolean("skip_wrappers", settings.skips_wrappers);
   reader.read_duration("startup_delay", settings.startup_delay);

@@ -67,6 +67,13 @@ struct ReplicaLimits {
 };
 
 // What an operator can say about a service's replicas. Most services need none of it.
+// Whether an alert may hold a credential that its proof needs.
+enum class CredentialDisclosure : std::uint8_t {
+  WhenNeeded,  // Only if no placeholder can stand for it.
+  Never,       // Then no other host can check the alert.
+  Always,      // Hosts before version 0.6.0 fill no placeholder.
+};
+
 struct ReplicaSettings {
   // Absolute paths of files and directories that replicas can read. Their content is part of the
   // build's identity. A listed program may also be executed during a replay.
@@ -96,6 +103,7 @@ struct ReplicaSettings {
   // From the agent: absolute paths that a replay has tried to load. Those that are shared libraries
   // become part of the build, as if the live service had loaded them.
   std::vector<std::string> requested_libraries;
+  CredentialDisclosure credential_disclosure = CredentialDisclosure::WhenNeeded;
 
   bool operator==(const ReplicaSettings&) const = default;
 };

@@ -17,6 +17,7 @@ sandbox_wire::Settings encode_replica_settings(const ReplicaSettings& settings) 
     entry.set_reply(stub.reply);
   }
   message.set_probe_request(settings.probe_request);
+  message.set_credential_disclosure(static_cast<std::uint32_t>(settings.credential_disclosure));
   message.set_authentication_prefix(settings.authentication_prefix);
   message.set_sees_client_address(settings.remote_preamble.has_value());
   message.set_remote_preamble(settings.remote_preamble.value_or(""));
@@ -57,6 +58,8 @@ ReplicaSettings decode_replica_settings(const sandbox_wire::Settings& message) {
       .limits = {Duration(message.startup_timeout_ns()), Duration(message.replay_timeout_ns()),
                  Duration(message.replay_cpu_limit_ns()), message.max_memory_bytes(),
                  message.max_scratch_bytes(), message.max_task_count()}};
+  settings.credential_disclosure =
+      static_cast<CredentialDisclosure>(message.credential_disclosure());
   settings.authentication_prefix = message.authentication_prefix();
   if (message.sees_client_address()) settings.remote_preamble = message.remote_preamble();
   settings.skips_wrappers = message.skips_wrappers();

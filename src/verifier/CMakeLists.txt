@@ -5,7 +5,7 @@ tocsin_add_library(verifier_core
 tocsin_add_library(verifier
   SOURCES bug_identity.cpp candidate_violation.cpp challenge_plan.cpp challenger.cpp input_filter.cpp
     masked_bytes.cpp minimiser.cpp
-    proof_assumptions.cpp secret_references.cpp
+    proof_assumptions.cpp redaction.cpp
     path_evaluator.cpp prover.cpp divergence.cpp replayer.cpp traced_model.cpp verifier.cpp
   DEPENDS tocsin_verifier_core tocsin_alert tocsin_binding tocsin_derivation tocsin_platform)
 tocsin_add_library(replica_backend SOURCES ${TOCSIN_OS}/replica_backend.cpp

@@ -4,9 +4,12 @@
 #include <cctype>
 #include <deque>
 #include <functional>
+#include <map>
+#include <numeric>
 #include <span>
 
 #include "binding/credential_values.h"
+#include "binding/request_values.h"
 #include "platform/clock.h"
 #include "verifier/challenger.h"
 
@@ -82,12 +85,6 @@ void bisect_removals(Indices indices, TimePoint deadline,
   }
 }
 
-// A digit stays a digit, and a letter keeps its case.
-char get_filler(unsigned char character) {
-  if (std::isdigit(character) != 0) return '1';
-  return std::islower(character) != 0 ? 'a' : 'A';
-}
-
 std::vector<std::size_t> list_blankable_offsets(const Observation& observation,
                                                 const InputRange& controlling_range) {
   const auto is_word_character = [](unsigned char character) {
@@ -102,7 +99,7 @@ std::vector<std::size_t> list_blankable_offsets(const Observation& observation,
       for (std::size_t offset = begin; end - begin >= kMinBlankedWordBytes && offset < end;
            ++offset) {
         const InputRange byte{message_start + offset, message_start + offset + 1};
-        if (message[offset] != get_filler(message[offset]) &&
+        if (message[offset] != binding::get_filler(message[offset]) &&
             count_overlapping_bytes(byte, controlling_range) == 0 &&
             !is_bound(observation.script.layout, index, offset, 1)) {
           offsets.push_back(byte.begin);
@@ -112,6 +109,34 @@ std::vector<std::size_t> list_blankable_offsets(const Observation& observation,
     message_start += message.size();
   }
   return offsets;
+}
+
+// Returns the input offsets that would change, for each distinct value. A service may need two
+// values to be equal, so they change together.
+std::vector<std::vector<std::size_t>> list_value_offsets(const Observation& observation,
+                                                         const InputRange& controlling_range) {
+  const Session& messages = observation.script.messages;
+  std::vector<std::size_t> message_starts{0};
+  for (const Bytes& message : messages)
+    message_starts.push_back(message_starts.back() + message.size());
+  std::map<ByteView, std::size_t> indices_by_text;
+  std::vector<std::vector<std::size_t>> groups;
+  for (const binding::RequestValue& value : binding::list_request_values(observation.script)) {
+    if (value.is_keyword) continue;
+    const ByteView text = value.position.slice(messages);
+    const auto [entry, is_new] = indices_by_text.try_emplace(text, groups.size());
+    if (is_new) groups.emplace_back();
+    const Bytes blanked = binding::blank_value(text);
+    const std::size_t start =
+        message_starts[value.position.message_index] + value.position.range.begin;
+    for (std::size_t index = 0; index < text.size(); ++index) {
+      if (blanked[index] != text[index] &&
+          count_overlapping_bytes({start + index, start + index + 1}, controlling_range) == 0)
+        groups[entry->second].push_back(start + index);
+    }
+  }
+  std::erase_if(groups, [](const auto& offsets) { return offsets.empty(); });
+  return groups;
 }
 
 // `offsets` are those of the credentials' letters and digits, in ascending order.
@@ -232,19 +257,33 @@ std::optional<Observation> blank_unneeded_words(Replayer& replayer, const Observ
                                                 const InputRange& controlling_range,
                                                 TimePoint deadline) {
   std::optional<Observation> blanked;
-  if (get_current_time() >= deadline) return blanked;
   Bytes input = observation.input;
-  bisect_removals(
-      list_blankable_offsets(observation, controlling_range), deadline, [&](Indices offsets) {
-        Bytes trial_input = input;
-        for (const std::size_t offset : offsets) trial_input[offset] = get_filler(input[offset]);
-        std::optional<Observation> trial =
-            run_trial(replayer, replace_input(observation.script, trial_input), observation);
-        if (!trial) return false;
-        blanked = std::move(trial);
-        input = std::move(trial_input);
-        return true;
-      });
+  const auto try_blanking = [&](Indices offsets) {
+    Bytes trial_input = input;
+    for (const std::size_t offset : offsets)
+      trial_input[offset] = binding::get_filler(input[offset]);
+    std::optional<Observation> trial =
+        run_trial(replayer, replace_input(observation.script, trial_input), observation);
+    if (!trial) return false;
+    blanked = std::move(trial);
+    input = std::move(trial_input);
+    return true;
+  };
+  const auto groups = list_value_offsets(observation, controlling_range);
+  std::vector<std::size_t> group_indices(groups.size());
+  std::iota(group_indices.begin(), group_indices.end(), 0);
+  bisect_removals(group_indices, get_current_time() + kCredentialSearchTimeout,
+                  [&](Indices indices) {
+                    std::vector<std::size_t> offsets;
+                    for (const std::size_t index : indices)
+                      offsets.insert(offsets.end(), groups[index].begin(), groups[index].end());
+                    return try_blanking(offsets);
+                  });
+  if (get_current_time() >= deadline) return blanked;
+  std::vector<std::size_t> offsets = list_blankable_offsets(observation, controlling_range);
+  std::erase_if(offsets,
+                [&](std::size_t offset) { return input[offset] != observation.input[offset]; });
+  bisect_removals(offsets, deadline, try_blanking);
   return blanked;
 }
 

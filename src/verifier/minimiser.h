@@ -20,8 +20,9 @@ inline constexpr int kMaxRemovalAttemptCount = 3;
     Replayer& replayer, Observation observation, TimePoint deadline,
     const std::function<bool(Observation)>& proves_same_bug = {});
 
-// Overwrites words of letters and digits outside controlling_range with filler, until `deadline`.
-// Returns std::nullopt if it overwrote none.
+// Overwrites letters and digits outside controlling_range with filler: first each value that the
+// run does not need, for up to a second whatever `deadline` is, and then other words and their
+// parts until `deadline`. Returns std::nullopt if it overwrote none.
 [[nodiscard]] std::optional<Observation> blank_unneeded_words(Replayer& replayer,
                                                               const Observation& observation,
                                                               const InputRange& controlling_range,

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "binding/configuration_values.h"
 #include "common/replay_script.h"
 #include "execution_filter/execution_filter.h"
 #include "sandbox/replay_conditions.h"
@@ -68,10 +69,12 @@ class ReplayBackend {
   [[nodiscard]] virtual std::string normalize_code_location(const std::string& location) const {
     return location;
   }
-  // The arguments, the environment and the private files of replicas, which can hold passwords.
-  [[nodiscard]] virtual std::vector<Bytes> list_private_texts() const { return {}; }
-  // Whether a word of list_private_texts is no secret.
-  [[nodiscard]] virtual bool is_public_word(ByteView /*word*/) const { return false; }
+  // The arguments, the environment and the text files of replicas, which can hold passwords.
+  [[nodiscard]] virtual std::vector<binding::ConfigurationText> list_configuration_texts() const {
+    return {};
+  }
+  // Whether the build's programs, libraries or scripts hold `word`, so that it is no secret.
+  [[nodiscard]] virtual bool is_code_word(ByteView /*word*/) const { return false; }
   // While it is set, an absent program that the input names passes access and stat in native runs
   // and trials. Returns false if the back end cannot do that.
   virtual bool set_program_assumption(ProgramAssumption /*assumption*/) { return false; }

@@ -38,7 +38,7 @@ struct Observation {
   std::vector<CandidateViolation> candidates;  // Those of `trace` if it is set, else of `outcome`.
   std::optional<std::string> divergence;       // See describe_divergence.
   std::optional<std::string> assumption;  // What has invalidated a proof; see proof_assumptions.h.
-  bool has_restored_secrets = false;      // See secret_references.h.
+  bool has_restored_secrets = false;      // See redaction.h.
 };
 
 // Runs the replays of one job within its budget. An error means that a run was inconclusive.

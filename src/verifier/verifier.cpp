@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "common/socket_index.h"
-#include "verifier/secret_references.h"
+#include "verifier/redaction.h"
 
 namespace tocsin {
 namespace {
@@ -63,14 +63,10 @@ ReplayScript shift_socket_indices(ReplayScript script, bool has_leading_ipv6_soc
   return script;
 }
 
-}  // namespace
-
-Result<Verification> verify_alert(Replayer& replayer, const Alert& alert, ClaimMatching matching,
-                                  TracingPolicy tracing, const KnownBugs& known_bugs) {
-  ReplayScript script = to_script(alert);
-  const bool has_restored_secrets =
-      script.layout.count_connections() > 1 &&
-      restore_secrets(script, replayer.get_backend().list_private_texts());
+Result<Verification> verify_filled_alert(Replayer& replayer, const Alert& alert,
+                                         ClaimMatching matching, TracingPolicy tracing,
+                                         const KnownBugs& known_bugs, bool has_restored_secrets) {
+  const ReplayScript script = to_script(alert);
   const ProofRequest request{{alert.type, to_input_range(alert.messages, alert.location), matching},
                              tracing};
   Result<Verification> verification =
@@ -90,6 +86,23 @@ Result<Verification> verify_alert(Replayer& replayer, const Alert& alert, ClaimM
     verification->result =
         make_unverifiable_result({ResourceKind::Limit, verification->observation.outcome.detail});
   }
+  return verification;
+}
+
+}  // namespace
+
+Result<Verification> verify_alert(Replayer& replayer, const Alert& alert, ClaimMatching matching,
+                                  TracingPolicy tracing, const KnownBugs& known_bugs) {
+  const FilledAlert filled = fill_alert(replayer.get_backend(), alert);
+  Result<Verification> verification = verify_filled_alert(replayer, filled.alert, matching, tracing,
+                                                          known_bugs, filled.has_placeholders);
+  if (!verification || !filled.has_placeholders) return verification;
+  // Other hosts can query a gap, and a forger could make a password its name.
+  CheckResult& result = verification->result;
+  if (result.gap) result.gap->name = "(withheld, because it may hold a password)";
+  if (result.verdict == Verdict::Verified) return verification;
+  if (!filled.is_certain) result.gap = {ResourceKind::Login, "the password of a placeholder"};
+  if (result.gap) result = make_unverifiable_result(*result.gap);
   return verification;
 }
 

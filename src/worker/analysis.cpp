@@ -6,8 +6,7 @@
 #include "platform/clock.h"
 #include "verifier/divergence.h"
 #include "verifier/minimiser.h"
-#include "verifier/secret_references.h"
-#include "verifier/verifier.h"
+#include "verifier/redaction.h"
 
 namespace tocsin {
 namespace {
@@ -104,6 +103,7 @@ class CandidateAnalysis {
   }
 
   [[nodiscard]] std::optional<Proof> take_proof() { return std::move(proof_); }
+  [[nodiscard]] ReplayScript take_proven_script() { return std::move(proven_script_); }
 
  private:
   // Whether the live service has crashed without a reply or after the replica's, or has run the
@@ -230,25 +230,10 @@ class CandidateAnalysis {
                       .messages = script.messages,
                       .location = to_input_location(script.messages, proof.range),
                       .layout = script.layout};
-    return {.alert = redact_alert(alert, proof.bug), .bug = proof.bug};
-  }
-
-  // Returns `alert` itself unless receivers can prove it without another client's password.
-  Alert redact_alert(const Alert& alert, const Bug& bug) {
-    ReplayScript script = to_script(alert);
-    if (script.layout.count_connections() < 2 ||
-        !redact_secrets(script, replayer_.get_backend().list_private_texts(),
-                        std::bind_front(&ReplayBackend::is_public_word, &replayer_.get_backend())))
-      return alert;
-    Alert redacted = alert;
-    redacted.messages = std::move(script.messages);
-    for (int attempt = 0; attempt < kMaxRemovalAttemptCount; ++attempt) {
-      const auto verification = verify_alert(replayer_, redacted, ClaimMatching::Exact,
-                                             TracingPolicy::Never, known_bugs_);
-      if (verification)
-        return verification->proof && verification->proof->bug == bug ? redacted : alert;
-    }
-    return alert;
+    auto [redacted, may_hold_credential] = redact_alert(replayer_, alert, proof.bug, known_bugs_);
+    proven_script_ = to_script(alert);
+    return {
+        .alert = std::move(redacted), .bug = proof.bug, .may_hold_credential = may_hold_credential};
   }
 
   Replayer& replayer_;
@@ -256,6 +241,7 @@ class CandidateAnalysis {
   const KnownBugs& known_bugs_;
   Duration minimisation_timeout_;
   std::optional<Proof> proof_;
+  ReplayScript proven_script_;
   std::size_t helper_attempt_count_ = 0;
 };
 
@@ -276,7 +262,7 @@ ProvenAnalysis analyse_candidates(Replayer& replayer, const AnalysisRequest& req
     }
   }
   if (result.finding || result.explained_event_count >= request.event_count) result.error.clear();
-  return {std::move(result), analysis.take_proof()};
+  return {std::move(result), analysis.take_proof(), analysis.take_proven_script()};
 }
 
 }  // namespace tocsin

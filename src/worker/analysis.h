@@ -9,6 +9,7 @@ namespace tocsin {
 struct ProvenAnalysis {
   AnalysisResult result;
   std::optional<Proof> proof;  // Of result.finding.
+  ReplayScript script;         // That of its alert, with the credentials.
 };
 
 // Replays the candidates in order. The first that commits a violation other than a known bug is

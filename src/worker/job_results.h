@@ -25,7 +25,8 @@ inline constexpr std::size_t kJobKindCount = 6;
 struct Finding {
   Alert alert;
   Bug bug;
-  std::size_t candidate_index = 0;  // The session that the alert was made from.
+  std::size_t candidate_index = 0;   // The session that the alert was made from.
+  bool may_hold_credential = false;  // See verifier/redaction.h.
 };
 
 struct KnownBugMatch {

@@ -1,7 +1,7 @@
 #include "worker/job_runner.h"
 
 #include "verifier/input_filter.h"
-#include "verifier/secret_references.h"
+#include "verifier/redaction.h"
 #include "verifier/verifier.h"
 #include "worker/analysis.h"
 #include "worker/protocol.h"
@@ -112,7 +112,7 @@ Result<JobRunner::Report> JobRunner::run_analysis(const worker_protocol::Job& jo
                               request.executed_programs().end());
   const std::set<std::size_t> timer_skipping_indices(request.timer_skipping_indices().begin(),
                                                      request.timer_skipping_indices().end());
-  auto [result, proof] =
+  auto [result, proof, script] =
       analyse_candidates(replayer_,
                          {std::move(candidates),
                           request.event_count(),
@@ -142,9 +142,7 @@ Result<JobRunner::Report> JobRunner::run_analysis(const worker_protocol::Job& jo
     analysis.set_alert(encode_alert(result.finding->alert));
     analysis.set_candidate_index(result.finding->candidate_index);
     *report.mutable_bug() = encode_bug(result.finding->bug);
-    ReplayScript script = to_script(result.finding->alert);
-    if (script.layout.count_connections() > 1)
-      restore_secrets(script, replayer_.get_backend().list_private_texts());
+    analysis.set_may_hold_credential(result.finding->may_hold_credential);
     return send_verdict_and_make_filter(std::move(report), script, *proof);
   }
   if (request.exec_signatures().empty() && request.event_count() > result.explained_event_count &&
@@ -182,6 +180,7 @@ Result<JobRunner::Report> JobRunner::run_classification(const worker_protocol::J
 Result<JobRunner::Report> JobRunner::run_derivation(
     const worker_protocol::DerivationRequest& request) {
   TOCSIN_ASSIGN_OR_RETURN(script, decode_script(request.script()));
+  fill_script(replayer_.get_backend(), script);
   TOCSIN_ASSIGN_OR_RETURN(
       verification, classify_script(replayer_, script, TracingPolicy::WhenUnproven, known_bugs_));
   Report report;

@@ -25,7 +25,7 @@ Result<Finding> decode_finding(const worker_protocol::AnalysisReport& message,
     return make_error("alert has service={} and type={}, expected service={} and type={}",
                       alert.service, to_string(alert.type), service, to_string(bug.type));
   }
-  return Finding{std::move(alert), bug, message.candidate_index()};
+  return Finding{std::move(alert), bug, message.candidate_index(), message.may_hold_credential()};
 }
 
 Result<AnalysisResult> decode_analysis(const worker_protocol::AnalysisReport& message,

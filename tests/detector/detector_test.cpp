@@ -80,7 +80,8 @@ TEST(CrashMonitor, replays_session_with_faulting_address_first) {
   fixture.wait_for_detections(1);
   EXPECT_EQ(fixture.detections[0].client.port, 200);
   EXPECT_EQ(fixture.detections[0].source, DetectionSource::CrashMonitor);
-  EXPECT_LE(fixture.count_runs(JobKind::Analysis), 3);
+  // Three runs prove the first candidate, and one tries it with its values overwritten.
+  EXPECT_LE(fixture.count_runs(JobKind::Analysis), 4);
 }
 
 TEST(CrashMonitor, finds_session_behind_a_full_listen_queue) {

@@ -6,7 +6,7 @@ import pytest
 
 from harness.cluster import wait_until
 from tests.system.alerts import BUFFER_OVERFLOW
-from tests.system.test_check_accuracy import open_connection, run_session
+from tests.system.test_check_accuracy import open_connection
 from tests.system.test_local_access import SECRET, add_canary_service
 from tests.system.test_proofs import STUB, TRIGGERS, submit_alert
 from tests.system.test_proofs import data_path, start_hosts, start_toy  # noqa: F401
@@ -47,17 +47,6 @@ def test_exploit_longer_than_max_session_bytes_gives_an_alert(start_toy):
         connection.sendall(b"A" * 7100 + b"\n")
         wait_until(lambda: host.read_events("alert_raised") + host.read_events("crash_unexplained"))
     assert host.read_events("alert_raised")
-
-
-def test_alert_omits_a_password_that_no_private_file_holds(start_toy, data_path):
-    data_path.write_text(f"admin {SECRET}")
-    (host,) = start_toy("shared_login.c", replica={"files": [str(data_path)]})
-    run_session(host.port, f"LOGIN admin {SECRET}".encode())
-    run_session(host.port, b"A" * 120)
-    (event,) = wait_until(lambda: host.read_events("alert_raised"))
-    alert_path = host.directory / "exported.alert"
-    host.run("alert", "export", event["alert_id"], "-o", alert_path)
-    assert SECRET.encode() not in alert_path.read_bytes()
 
 
 def test_replica_gets_no_public_data_argument(create_cluster, tmp_path):

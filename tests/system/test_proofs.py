@@ -440,7 +440,7 @@ def test_alert_refers_to_the_password_of_another_client(start_toy, data_path):
     alert_path = receiver.directory / "exported.alert"
     (entry,) = receiver.query("filter", "list")
     receiver.run("alert", "export", entry["alert_id"], "-o", alert_path)
-    assert b"LOGIN admin " in alert_path.read_bytes() and password not in alert_path.read_bytes()
+    assert b"LOGIN " in alert_path.read_bytes() and password not in alert_path.read_bytes()
 
 
 def test_public_word_in_the_environment_stays_in_the_alert(start_toy):

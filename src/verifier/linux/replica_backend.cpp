@@ -138,58 +138,36 @@ bool ReplicaBackend::is_only_caller(const CallFrame& caller, const CallFrame& ca
   });
 }
 
-std::vector<Bytes> ReplicaBackend::list_private_texts() const {
-  constexpr std::size_t kMaxFileBytes = std::size_t{64} << 10;
+std::vector<binding::ConfigurationText> ReplicaBackend::list_configuration_texts() const {
   const ReplicaSpec& spec = replicas_.get_spec();
-  std::vector<Bytes> texts = spec.arguments;
-  for (const std::string& variable : spec.environment)
-    texts.push_back(variable.substr(variable.find('=') + 1));
+  auto texts = binding::describe_command_texts(spec.arguments, spec.environment);
   for (const auto& [path, file] : spec.files) {
-    if (file.is_private && file.content.size() <= kMaxFileBytes &&
-        file.content.find('\0') == Bytes::npos)
-      texts.push_back(file.content);
+    const bool is_service_file =
+        file.role != FileRole::Code && (file.role != FileRole::Support || file.is_private);
+    if (is_service_file && !file.descriptor && !binding::is_code_file(path, file.content))
+      texts.push_back({Path(path).filename(), file.content, file.is_private});
   }
   return texts;
 }
 
-// The environment differs between hosts with one build, so receivers may be unable to restore its
-// words. A weak password can also occur in a public file, so the variable's name counts too.
-bool ReplicaBackend::is_public_word(ByteView word) const {
-  constexpr auto kCredentialNames =
-      std::to_array<ByteView>({"auth", "cred", "key", "login", "pass", "pw", "secret", "token"});
-  const ReplicaSpec& spec = replicas_.get_spec();
-  const auto has_word = [&](ByteView text) { return text.find(word) != ByteView::npos; };
-  const auto may_be_credential = [&](ByteView variable) {
-    const std::size_t value_offset = variable.find('=') + 1;
-    return has_word(variable) &&
-           (variable.substr(value_offset) != word ||
-            std::ranges::any_of(
-                kCredentialNames,
-                std::bind_front(contains_ignoring_case, variable.substr(0, value_offset)))) &&
-           !variable.substr(value_offset).starts_with('/');
-  };
-  const auto is_in_private_file = [&](const auto& entry) {
-    return entry.second.is_private && has_word(entry.second.content);
-  };
-  const auto is_in_public_file = [&](const auto& entry) {
-    const ReplicaFile& file = entry.second;
-    // A library or a system file is not the service's vocabulary, and holds tables of characters.
-    if (file.is_private || file.role == FileRole::Support || has_library_name(entry.first))
-      return false;
-    const Bytes text =
-        file.descriptor ? read_open_file(file.descriptor->get()).value_or("") : file.content;
-    const auto is_boundary = [&](std::size_t index) {
-      return index >= text.size() || std::isalnum(static_cast<unsigned char>(text[index])) == 0;
-    };
-    for (std::size_t offset = 0; (offset = text.find(word, offset)) != Bytes::npos; ++offset) {
-      if (is_boundary(offset - 1) && is_boundary(offset + word.size())) return true;
+bool ReplicaBackend::is_code_word(ByteView word) const {
+  // The constants of a larger file, such as a runtime, would take longer than a replay to search.
+  constexpr std::size_t kMaxSearchedBytes = std::size_t{16} << 20;
+  // The service's own files come first, because they hold most of its words.
+  for (const bool is_library : {false, true}) {
+    for (const auto& [path, file] : replicas_.get_spec().files) {
+      if (file.is_private || has_library_name(path) != is_library ||
+          (file.role != FileRole::Code && file.role != FileRole::Configuration))
+        continue;
+      const Bytes code =
+          file.descriptor
+              ? read_open_file(file.descriptor->get(), 0, kMaxSearchedBytes).value_or("")
+              : file.content;
+      if (binding::is_code_file(path, code) && binding::has_code_word(code, word, is_library))
+        return true;
     }
-    return false;
-  };
-  return std::ranges::none_of(spec.arguments, has_word) &&
-         std::ranges::none_of(spec.environment, may_be_credential) &&
-         std::ranges::none_of(spec.files, is_in_private_file) &&
-         std::ranges::any_of(spec.files, is_in_public_file);
+  }
+  return false;
 }
 
 Result<> ReplicaBackend::warm_up() {

@@ -27,8 +27,8 @@ class ReplicaBackend final : public ReplayBackend {
   [[nodiscard]] std::string normalize_code_location(const std::string& location) const override {
     return copied_modules_.normalize_code_location(location);
   }
-  [[nodiscard]] std::vector<Bytes> list_private_texts() const override;
-  [[nodiscard]] bool is_public_word(ByteView word) const override;
+  [[nodiscard]] std::vector<binding::ConfigurationText> list_configuration_texts() const override;
+  [[nodiscard]] bool is_code_word(ByteView word) const override;
   bool select_helpers(const HelperSelector& selector) override {
     helper_selector_ = selector;
     return true;

@@ -76,6 +76,27 @@ Result<ExecutionFilter> ReplicaBackend::derive_execution_filter(const Violation&
       .limitation = escape_bytes(filter.limitation).substr(0, kMaxExecutionFilterTextBytes)};
 }
 
+std::vector<binding::ConfigurationText> ReplicaBackend::list_configuration_texts() const {
+  const ReplicaSpec& spec = replicas_.get_spec();
+  auto texts = binding::describe_command_texts(spec.arguments, spec.environment);
+  for (const auto& [path, file] : spec.configuration_files) {
+    if (!binding::is_code_file(path, *file.content))
+      texts.push_back({Path(path).filename().string(), *file.content});
+  }
+  return texts;
+}
+
+bool ReplicaBackend::is_code_word(ByteView word) const {
+  const auto has_word = [&](const auto& entry) {
+    const auto& [path, file] = entry;
+    return binding::is_code_file(path, *file.content) &&
+           binding::has_code_word(*file.content, word, path.ends_with(".dll"));
+  };
+  const ReplicaSpec& spec = replicas_.get_spec();
+  return std::ranges::any_of(spec.code_files, has_word) ||
+         std::ranges::any_of(spec.configuration_files, has_word);
+}
+
 Result<std::unique_ptr<Replica>> ReplicaBackend::acquire_replica() {
   Result<std::unique_ptr<Replica>> replica = replicas_.acquire();
   replica_error_ = replica ? "" : replica.error().message;

@@ -17,6 +17,8 @@ class ReplicaBackend final : public ReplayBackend {
                                                   const ReplayScript& script) override;
   Result<std::vector<std::string>> list_absent_paths(const ReplayScript& script,
                                                      bool includes_mapped_files) override;
+  [[nodiscard]] std::vector<binding::ConfigurationText> list_configuration_texts() const override;
+  [[nodiscard]] bool is_code_word(ByteView word) const override;
   [[nodiscard]] const ReplicaSettings& get_settings() const override {
     return replicas_.get_spec().settings;
   }

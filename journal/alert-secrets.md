@@ -1,0 +1,62 @@
+# Secrets in alerts
+
+## Problem
+
+An alert reaches every host, and 30% of them may be hostile. Version 0.5.0 overwrote words for 10 ms, and not at all if dropping messages had used that time, as it
+always did on Node and the JVM. It hid a password only in an earlier connection, only from 8 bytes on, and only if a private file held it. The exploit session's own
+login always travelled.
+
+## Rule
+
+Minimisation finishes for values, whatever the time. Each value that remains is a constant of the build, a value of the configuration, or unexplained. The second
+becomes a placeholder, and the third is reported. `verifier/redaction.h` has the rule, and `binding/request_values.h` the syntax.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Overwrite the password | The login fails, so nothing is proven. |
+| Omit connections that may be another client's | Loses the alert of a worm that sends the same bytes on two connections. |
+| An index among the host's words (before 0.5.0) | Failed on hosts with other words. |
+| A tag inside the message, with length, salt and hash (0.5.0) | Needs 8 bytes and the same password on each host. In the exploit's own connection, a worm could send the tag to make receivers change its bytes. A forger chooses the salt, so verdicts would leak the hash bit by bit. Stored alerts with tags still open. |
+| A binding to the configuration, found by the word before the value (chosen) | Any length, other passwords on other hosts, and the length corrections and encodings of bindings for free. |
+| A new alert version for that binding | An old host cannot parse it, and a restarted one then stayed closed. An offset that no login has keeps version 2, which old hosts refute. |
+| Skip the comparison in the replica | Not built. The alert would name a branch for receivers to act on, and the proof would not show that clients reach the bug. |
+| Do not flood a withheld alert | Needs a new state in the store, the log and catch-up. A placeholder that nobody can fill needs none, and tells the other hosts that they are exposed. |
+
+## What no design can do
+
+- **A hashed password.** The replica is the unmodified service with its own files. An input that it accepts is a preimage of the stored hash, so an alert that other hosts can
+  verify either holds one or lets them compute one. Only a second account (`replica.login`) avoids that.
+- **Two clients behind one address.** An administrator's login followed by an attacker's request, and one attacker who sends both, are the same packets. Any rule treats them alike.
+  P2 decides for publishing, and the warning and `publish_credentials = "never"` are the remedies.
+
+A forged placeholder makes a replica send a value of its configuration to itself. The name of a missing file could carry that value to a fleet query, so such names are withheld.
+Whether a forged alert is verified can still depend on that value, but only for a forger who has an unfiltered bug of that host.
+
+## Cost
+
+Time from the trigger to the alert on one host, real processes, one run each on a loaded machine:
+
+| Toy | 0.5.0, ms | Now, ms |
+|---|---|---|
+| `freight`, `docks`, `berths` | 5 to 7 | 4 to 8 |
+| `bookings` | 24 | 35 |
+| `redis` | 16 | 38 to 45 |
+| `barcodes-jvm` | 129 | 139 |
+| `barcodes-node` | 61 | 297 to 322 |
+| `portal`; `payroll` | 128; 220 | 398; 487 |
+
+The large increases are in services whose replicas are slow to replace, and for which 0.5.0 never overwrote anything. They were not profiled. Parallel trials are the next thing to try.
+
+## Wrong guesses
+
+- "A needed value that is in neither code nor configuration is a credential" warned for 8 toy families without a login: filler beside a length byte, `HTTA/1.1` after minimisation,
+  and short runs of text in compressed data. With rules for those, `bookings-route` (half of a target address, in decimal) and `demurrage` (a name from its data) still warn.
+- Requiring 6 bytes wherever a control byte was near hid the 4-digit PIN of `lockers`. Only the two delimiters count now.
+
+## Core dumps
+
+A `core_pattern` pipe gets a replica's memory unless `RLIMIT_CORE` is exactly 1. Under a hard limit of 0, version 0.5.0 replaced a signal without a handler by SIGKILL, but a second thread could remove
+the handler between the check and the delivery. A replica that is not dumpable hides its `/proc` entries from the tracer. So that combination now starts no replica, and the packaged unit never has it.
+Linux 6.16's socket patterns (`@`) were not examined.

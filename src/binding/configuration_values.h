@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "common/bytes.h"
+
+// The values that a replica finds in its own configuration. A password that a replica accepts
+// without a hash is one of them.
+namespace tocsin::binding {
+
+struct ConfigurationText {
+  Bytes name;  // Of the file or variable, or the preceding argument. It labels a line's first word.
+  Bytes content;
+  bool is_private = false;  // Other users of the host cannot read it, or it is an argument.
+};
+
+// Its position, which is all that an alert says of it, is label_hash and number.
+struct ConfigurationValue {
+  ByteView text;
+  std::uint16_t label_hash = 0;  // Of the word before it in its line. Part of the alert format.
+  std::uint16_t number = 0;      // From 1, among the values with this label_hash.
+  bool has_credential_label = false;
+  bool is_private = false;
+
+  [[nodiscard]] bool is_secret() const { return has_credential_label || is_private; }
+};
+
+// Returns each word, each quoted string and the rest of each line, outside comments. The result
+// refers to `texts`.
+[[nodiscard]] std::vector<ConfigurationValue> list_configuration_values(
+    std::span<const ConfigurationText> texts);
+
+// Describes a command's arguments and its NAME=VALUE variables.
+[[nodiscard]] std::vector<ConfigurationText> describe_command_texts(
+    std::span<const Bytes> arguments, std::span<const Bytes> environment);
+
+// Whether a file of the service is a program or a script, and not configuration.
+[[nodiscard]] bool is_code_file(ByteView path, ByteView content);
+
+// Whether `code` holds `word` as a constant, in its own, lower or upper case. A number never
+// counts, because code holds tables of digits. Go and Rust store constants without delimiters, so a
+// long word may be a part of another one, except in a library.
+[[nodiscard]] bool has_code_word(ByteView code, ByteView word, bool is_library);
+
+[[nodiscard]] std::uint32_t hash_fnv1a(ByteView bytes);
+
+}  // namespace tocsin::binding

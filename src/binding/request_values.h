@@ -1,0 +1,29 @@
+#pragma once
+
+#include <vector>
+
+#include "binding/placeholders.h"
+
+// Tells the values of a request, which can be secrets or a client's data, from its syntax.
+namespace tocsin::binding {
+
+struct RequestValue {
+  MessageRange position;
+  bool has_credential_label = false;
+  // A command, the name of a field, an HTTP path or a standard header's value.
+  bool is_keyword = false;
+};
+
+// Returns the runs of text between delimiters and bindings, except filler.
+[[nodiscard]] std::vector<RequestValue> list_request_values(const ReplayScript& script);
+
+// Whether a value that a proof needs can be a credential, and is not a length, a long payload or a
+// part of compressed data.
+[[nodiscard]] bool resembles_credential(const Session& messages, const RequestValue& value);
+
+// Returns what overwrites `byte`: a digit stays a digit, and a letter keeps its case.
+[[nodiscard]] char get_filler(char byte);
+// Overwrites the letters and digits outside escape sequences.
+[[nodiscard]] Bytes blank_value(ByteView value);
+
+}  // namespace tocsin::binding

@@ -1,0 +1,151 @@
+#include "verifier/redaction.h"
+
+#include <algorithm>
+
+#include "binding/request_values.h"
+#include "verifier/minimiser.h"
+#include "verifier/verifier.h"
+
+namespace tocsin {
+namespace {
+
+using binding::RequestValue;
+
+// A shorter keyword that equals a value of the configuration does so by chance.
+constexpr std::size_t kMinSecretKeywordBytes = 8;
+
+Alert replace_script(Alert alert, ReplayScript script) {
+  alert.messages = std::move(script.messages);
+  alert.layout = std::move(script.layout);
+  return alert;
+}
+
+ByteView trim_punctuation(ByteView text) {
+  while (!text.empty() && !binding::is_word_byte(text.front())) text.remove_prefix(1);
+  while (!text.empty() && !binding::is_word_byte(text.back())) text.remove_suffix(1);
+  return text;
+}
+
+class Redactor {
+ public:
+  Redactor(const ReplayBackend& backend, const Alert& alert)
+      : backend_(backend), controlling_range_(to_input_range(alert.messages, alert.location)) {}
+
+  // Returns whether it has changed the script.
+  bool add_placeholders(ReplayScript& script) const {
+    std::vector<RequestValue> values = list_values(script);
+    if (values.empty()) return false;
+    const auto texts = backend_.list_configuration_texts();
+    const auto configured_values = binding::list_configuration_values(texts);
+    std::size_t count = 0;
+    for (const RequestValue& value : values) {
+      const auto match = binding::find_configured_value(script, value.position, configured_values);
+      if (!match || is_controlling(script, match->target) || !is_secret(value, match->value))
+        continue;
+      binding::add_placeholder(script, *match);
+      if (++count == binding::kMaxPlaceholderCount) break;
+    }
+    return count > 0;
+  }
+
+  [[nodiscard]] std::vector<RequestValue> list_credentials(const ReplayScript& script) const {
+    std::vector<RequestValue> values = list_values(script);
+    std::erase_if(values, [&](const RequestValue& value) {
+      const ByteView word = trim_punctuation(value.position.slice(script.messages));
+      return !binding::resembles_credential(script.messages, value) ||
+             (!value.has_credential_label && is_public(word));
+    });
+    return values;
+  }
+
+ private:
+  // Those with a credential's label come first, because each value costs a search.
+  [[nodiscard]] std::vector<RequestValue> list_values(const ReplayScript& script) const {
+    constexpr std::size_t kMaxValueCount = 64;
+    std::vector<RequestValue> values = binding::list_request_values(script);
+    std::erase_if(values, [&](const RequestValue& value) {
+      return is_controlling(script, value.position) ||
+             (value.is_keyword && value.position.range.size() < kMinSecretKeywordBytes);
+    });
+    std::ranges::stable_sort(values, {}, [](const RequestValue& value) {
+      return std::pair(!value.has_credential_label, value.is_keyword);
+    });
+    values.resize(std::min(values.size(), kMaxValueCount));
+    return values;
+  }
+
+  [[nodiscard]] bool is_controlling(const ReplayScript& script,
+                                    const binding::MessageRange& position) const {
+    const InputLocation location{static_cast<std::uint32_t>(position.message_index),
+                                 static_cast<std::uint32_t>(position.range.begin),
+                                 static_cast<std::uint32_t>(position.range.size())};
+    return count_overlapping_bytes(to_input_range(script.messages, location), controlling_range_) >
+           0;
+  }
+
+  [[nodiscard]] bool is_public(ByteView word) const {
+    return backend_.get_settings().probe_request.find(word) != Bytes::npos ||
+           backend_.is_code_word(word);
+  }
+
+  [[nodiscard]] bool is_secret(const RequestValue& value,
+                               const binding::ConfigurationValue& configured) const {
+    if (value.is_keyword) {
+      return configured.is_secret() && configured.text.size() >= kMinSecretKeywordBytes &&
+             !is_public(configured.text);
+    }
+    return value.has_credential_label || configured.is_secret() || !is_public(configured.text);
+  }
+
+  const ReplayBackend& backend_;
+  InputRange controlling_range_;
+};
+
+bool proves_bug(Replayer& replayer, const Alert& alert, const Bug& bug,
+                const KnownBugs& known_bugs) {
+  for (int attempt = 0; attempt < kMaxRemovalAttemptCount; ++attempt) {
+    const auto verification =
+        verify_alert(replayer, alert, ClaimMatching::Exact, TracingPolicy::Never, known_bugs);
+    if (verification) return verification->proof && verification->proof->bug == bug;
+  }
+  return false;
+}
+
+}  // namespace
+
+RedactedAlert redact_alert(Replayer& replayer, const Alert& alert, const Bug& bug,
+                           const KnownBugs& known_bugs) {
+  const CredentialDisclosure disclosure =
+      replayer.get_backend().get_settings().credential_disclosure;
+  const Redactor redactor(replayer.get_backend(), alert);
+  ReplayScript script = to_script(alert);
+  const bool has_configured_secret = redactor.add_placeholders(script);
+  if (has_configured_secret && disclosure != CredentialDisclosure::Never &&
+      (disclosure == CredentialDisclosure::Always ||
+       !proves_bug(replayer, replace_script(alert, script), bug, known_bugs)))
+    return {alert, /*may_hold_credential=*/true};
+
+  std::vector<RequestValue> credentials = redactor.list_credentials(script);
+  if (disclosure == CredentialDisclosure::Never) {
+    for (const RequestValue& value : std::exchange(credentials, {}))
+      binding::add_empty_placeholder(script, value.position);
+  }
+  return {replace_script(alert, std::move(script)), !credentials.empty()};
+}
+
+FilledAlert fill_alert(const ReplayBackend& backend, const Alert& alert) {
+  ReplayScript script = to_script(alert);
+  if (!binding::has_placeholders(script)) return {alert};
+  const auto texts = backend.list_configuration_texts();
+  Alert filled = alert;
+  const bool is_certain = binding::fill_placeholders(script, filled.location,
+                                                     binding::list_configuration_values(texts));
+  return {replace_script(std::move(filled), std::move(script)), true, is_certain};
+}
+
+void fill_script(const ReplayBackend& backend, ReplayScript& script) {
+  const FilledAlert filled = fill_alert(backend, replace_script({}, script));
+  if (filled.has_placeholders) script = to_script(filled.alert);
+}
+
+}  // namespace tocsin

@@ -1,0 +1,127 @@
+"""An alert holds no password or other value that its proof can do without."""
+
+import functools
+
+import pytest
+
+from harness.cluster import wait_until
+from tests.system.execution_filters import wait_for_coverage, wait_for_service
+from tests.system.test_check_accuracy import compile_toy, run_session
+from tests.system.test_proofs import SOURCE_DIRECTORY
+from toys import load_all_toys
+from toys.client import run_session as run_toy_session
+
+TRIGGER = b"A" * 120
+PASSWORD = b"dummy7secret"
+DIGEST = functools.reduce(lambda digest, byte: (digest * 31 + byte) % 2**32, PASSWORD, 0)
+
+
+@pytest.fixture
+def start_hosts(create_cluster, tmp_path):
+    """Start a host for each content of the toy's world-readable file of accounts."""
+
+    def start(source_name, accounts, flags="", **replica):
+        cluster = create_cluster(len(accounts))
+        program = compile_toy(
+            str(SOURCE_DIRECTORY / source_name), tmp_path, f'{flags} -DDATA_PATH=getenv("USERS")'
+        )
+        for index, (host, content) in enumerate(zip(cluster, accounts)):
+            path = tmp_path / f"users-{index}.conf"
+            path.write_bytes(content)
+            host.add_service(
+                name="toy",
+                listen=host.listen,
+                framing="line",
+                command=[str(program), "{port}"],
+                environment=[f"USERS={path}"],
+                replica={"files": [str(path)], **replica},
+            )
+        cluster.start()
+        for host in cluster:
+            wait_for_service(host, lambda status: status["can_verify"])
+        return cluster.hosts
+
+    return start
+
+
+def export_raised_alert(host):
+    (event,) = wait_until(lambda: host.read_events("alert_raised"))
+    wait_for_coverage(host)
+    path = host.directory / "exported.alert"
+    host.run("alert", "export", event["alert_id"], "-o", path)
+    return path.read_bytes()
+
+
+def list_credential_warnings(host):
+    return [warning for warning in host.get_status()["warnings"] if "credential" in warning]
+
+
+@pytest.mark.parametrize("password", [PASSWORD, b"zq7x"], ids=["long", "short"])
+def test_each_host_fills_in_its_own_password(start_hosts, password):
+    accounts = [b"password " + value for value in (password, password, b"another7dummy7value")]
+    origin, *receivers = start_hosts("password_login.c", accounts)
+    run_session(origin.port, b"LOGIN " + password, TRIGGER)
+    assert password not in export_raised_alert(origin)
+    for host in receivers:
+        wait_for_coverage(host)
+    assert list_credential_warnings(origin) == []
+
+
+@pytest.mark.parametrize("password", [PASSWORD, b"zq7x", b"dummy;7:x"])
+def test_alert_omits_the_password_of_another_client(start_hosts, password):
+    origin, receiver = start_hosts("shared_login.c", [b"admin " + password] * 2)
+    assert run_session(origin.port, b"LOGIN admin " + password) == [b"OK"]
+    run_session(origin.port, TRIGGER)
+    assert password[:4] not in export_raised_alert(origin)
+    wait_for_coverage(receiver)
+
+
+def test_alert_omits_every_value_that_the_proof_does_not_need(start_hosts):
+    (origin,) = start_hosts("password_login.c", [b"password " + PASSWORD])
+    values = [b"x-%d-y" % (number * 37 + 22) for number in range(40)]
+    run_session(origin.port, b"LOGIN " + PASSWORD + b" " + b" ".join(values), TRIGGER)
+    alert = export_raised_alert(origin)
+    assert [value for value in values if value in alert] == []
+
+
+def test_hashed_password_is_published_and_reported(start_hosts):
+    origin, receiver = start_hosts("password_login.c", [b"digest %d" % DIGEST] * 2, "-DIS_HASHED")
+    run_session(origin.port, b"LOGIN " + PASSWORD, TRIGGER)
+    assert PASSWORD in export_raised_alert(origin)
+    wait_for_coverage(receiver)
+    origin.stop()
+    origin.start()
+    origin.wait_until_serving()
+    assert len(list_credential_warnings(origin)) == 1
+    origin.run("alert", "acknowledge")
+    assert list_credential_warnings(origin) == []
+
+
+def test_hashed_password_can_be_withheld(start_hosts):
+    accounts = [b"digest %d" % DIGEST] * 2
+    origin, receiver = start_hosts(
+        "password_login.c", accounts, "-DIS_HASHED", publish_credentials="never"
+    )
+    run_session(origin.port, b"LOGIN " + PASSWORD, TRIGGER)
+    assert PASSWORD not in export_raised_alert(origin)
+    assert list_credential_warnings(origin) == []
+    wait_for_service(receiver, lambda status: status["unverifiable_check_count"])
+    assert receiver.get_service_status()["refuted_check_count"] == 0
+
+
+def test_password_stays_for_hosts_that_fill_no_placeholder(start_hosts):
+    (origin,) = start_hosts(
+        "password_login.c", [b"password " + PASSWORD], publish_credentials="always"
+    )
+    run_session(origin.port, b"LOGIN " + PASSWORD, TRIGGER)
+    assert PASSWORD in export_raised_alert(origin)
+    assert len(list_credential_warnings(origin)) == 1
+
+
+@pytest.mark.parametrize("name", ["freight", "bookings", "docks", "seals"])
+def test_alert_without_a_login_reports_no_credential(create_cluster, name):
+    toy = load_all_toys()[name]
+    (host,) = create_cluster(1, toy)
+    run_toy_session(toy, host.port, toy.build_trigger())
+    host.wait_for_filter_count()
+    assert list_credential_warnings(host) == []
