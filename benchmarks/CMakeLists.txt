@@ -10,4 +10,3 @@ tocsin_add_executable(lease_benchmark SOURCES lease_benchmark.cpp DEPENDS tocsin
 tocsin_add_executable(filter_benchmark SOURCES filter_benchmark.cpp DEPENDS tocsin_filter tocsin_platform)
 tocsin_add_executable(binding_benchmark SOURCES binding_benchmark.cpp
   DEPENDS tocsin_binding tocsin_platform)
-add_subdirectory(filter_designs)

@@ -1,6 +1,0 @@
-if(NOT WIN32)
-  tocsin_add_library(uprobe_checks SOURCES linux/uprobe_checks.cpp DEPENDS tocsin_observer)
-  tocsin_add_kernel_program(tocsin_uprobe_checks linux/uprobe_checks.bpf.c)
-  target_include_directories(tocsin_uprobe_checks PRIVATE ${PROJECT_BINARY_DIR})
-  tocsin_add_executable(filter_design SOURCES linux/main.cpp DEPENDS tocsin_uprobe_checks)
-endif()
