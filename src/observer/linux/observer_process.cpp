@@ -42,10 +42,12 @@ Result<FileDescriptor> connect_observer(const Path& socket_path) {
 }
 
 void stop_observer(const Path& socket_path) {
-  if (const auto channel = connect_local_socket(socket_path))
-    std::ignore = send_agent_request(channel->get(), SupervisorRefusal{"the service is detached"});
+  constexpr Duration kExitTimeout = std::chrono::seconds(5);
+  const auto channel = connect_local_socket(socket_path);
   std::error_code error;
   std::filesystem::remove(socket_path, error);
+  if (channel && send_agent_request(channel->get(), SupervisorRefusal{"the service is detached"}))
+    std::ignore = wait_until_readable(channel->get(), kExitTimeout);
 }
 
 }  // namespace tocsin

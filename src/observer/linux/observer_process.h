@@ -27,7 +27,9 @@ struct ObserverOptions {
 // Fails if no observer runs.
 [[nodiscard]] Result<FileDescriptor> connect_observer(const Path& socket_path);
 
-// Removes the socket, and asks the observer to exit. It need not be a child of the caller.
+// Removes the socket, and waits up to 5 s until the observer has removed its execution filters from
+// the service and exited. It need not be a child of the caller. If a signal ends it instead, the
+// processes that it has patched die with it.
 void stop_observer(const Path& socket_path);
 
 // For the observer's main function.

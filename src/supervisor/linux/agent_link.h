@@ -22,6 +22,12 @@ class AgentLink {
   // Connects, and reconnects whenever the connection is lost.
   explicit AgentLink(Path socket_path) : socket_path_(std::move(socket_path)) {}
 
+  // Events wait until the agent on `socket` has sent its settings.
+  void replace_connection(FileDescriptor socket) {
+    close_connection();
+    socket_ = std::move(socket);
+  }
+
   void report_event(ServiceEvent event);
   void report_stop(std::string reason);
   // The proxy has ended. Later connections are autobound, so that the agent prefers a successor.

@@ -1,40 +1,16 @@
 #include "supervisor/linux/build_recorder.h"
 
-#include <fcntl.h>
-#include <sys/syscall.h>
-
 #include <span>
 
 #include "platform/linux/io/open_file.h"
 #include "platform/linux/process/procfs.h"
-#include "sandbox/linux/binary/elf_file.h"
 #include "sandbox/linux/confinement/replica_root.h"
 #include "sandbox/linux/spec/host_paths.h"
 #include "sandbox/linux/spec/path_arguments.h"
 #include "sandbox/linux/spec/tls_substitution.h"
-#include "supervisor/linux/service_manager.h"
 
 namespace tocsin {
 namespace {
-
-struct OpenCall {
-  Path path;
-  bool is_write = false;
-  int descriptor = -1;
-  bool truncates = false;
-};
-
-std::optional<OpenCall> read_successful_open(int task_id, const Registers& registers) {
-  const bool is_openat = registers.orig_rax == SYS_openat;
-  const bool is_creat = registers.orig_rax == SYS_creat;
-  const auto descriptor = static_cast<int>(registers.rax);
-  if (descriptor < 0 || !(is_openat || is_creat || registers.orig_rax == SYS_open))
-    return std::nullopt;
-  const std::uint64_t flags = is_openat ? registers.rdx : registers.rsi;
-  return OpenCall{read_path_argument(task_id, registers).value_or(Path()),
-                  is_creat || (flags & (O_ACCMODE | O_CREAT)) != 0, descriptor,
-                  is_creat || (flags & O_TRUNC) != 0};
-}
 
 Result<FileDescriptor> reopen_descriptor(int task_id, int descriptor) {
   return open_regular_file(fmt::format("/proc/{}/fd/{}", task_id, descriptor));
@@ -44,13 +20,6 @@ bool is_outdated(const ReplicaFile& file, int current_descriptor) {
   if (file.role == FileRole::Seed) return false;
   return file.descriptor ||
          read_open_file(current_descriptor, 0, file.content.size() + 1) != file.content;
-}
-
-bool is_public_system_file(const Path& path, int descriptor) {
-  const Path real_path = read_descriptor_path(descriptor);
-  return (is_within_directory(path.lexically_normal().native(), "/etc") ||
-          is_within_directory(real_path.native(), "/etc")) &&
-         is_world_readable(real_path, read_file_metadata(descriptor).mode);
 }
 
 }  // namespace
@@ -101,14 +70,10 @@ void BuildRecorder::record_exec_call(int task_id, const ObservedExec& call) {
 }
 
 void BuildRecorder::record_executable(int task_id) {
-  const Path link = fmt::format("/proc/{}/exe", task_id);
-  keep_first_error(open_regular_file(link).and_then([&](FileDescriptor file) {
-    return builder_.add_open_file(read_task_link(task_id, "exe"), std::move(file), FileRole::Code);
-  }));
-  builder_.add_runtime_directory(read_task_link(task_id, "exe"));
-  const auto executable = ElfFile::open(link);
-  const std::string loader = executable ? executable->read_interpreter() : "";
-  if (!loader.empty()) keep_first_error(builder_.add_file(loader, FileRole::Code));
+  keep_first_error(
+      open_regular_file(fmt::format("/proc/{}/exe", task_id)).and_then([&](FileDescriptor file) {
+        return builder_.add_program(read_task_link(task_id, "exe"), std::move(file));
+      }));
 }
 
 void BuildRecorder::record_launch(int task_id) {
@@ -200,45 +165,36 @@ bool BuildRecorder::has_outdated_build_file() const {
 }
 
 void BuildRecorder::record_startup_syscall(int task_id, const Registers& registers) {
+  using enum AccessKind;
   const std::optional<Path> path = read_path_argument(task_id, registers);
   if (!path) return;
-  const std::uint64_t number = registers.orig_rax;
+  const AccessKind kind = get_access_kind(registers);
   const auto result = static_cast<std::int64_t>(registers.rax);
-  const bool is_mkdir = number == SYS_mkdir || number == SYS_mkdirat;
-  if (result < 0 && !(is_mkdir && result == -EEXIST)) return builder_.add_absent_path(*path);
+  if (result < 0 && !(kind == MakeDirectory && result == -EEXIST))
+    return builder_.add_absent_path(*path);
   if (is_kernel_path(*path)) return;
-  const auto call = read_successful_open(task_id, registers);
-  if (number == SYS_bind || (is_mkdir && result == 0)) {
+  if (kind == Bind || (kind == MakeDirectory && result == 0)) {
     builder_.add_scratch_directory(builder_.add_symlinks(*path).parent_path());
     created_paths_.insert(builder_.add_symlinks(*path));
   } else if (is_within_any_directory(path->lexically_normal().native(), created_paths_)) {
     return;  // A replica creates the directory itself.
-  } else if (is_mkdir || number == SYS_chdir) {
+  } else if (kind == MakeDirectory || kind == EnterDirectory) {
     builder_.add_scratch_directory(*path);
-  } else if (call && call->is_write) {
-    builder_.add_written_file(*path, /*keeps_content=*/!call->truncates);
-  } else if (auto file = reopen_descriptor(task_id, call ? call->descriptor : -1)) {
-    record_read_file(*path, std::move(*file));
+  } else if (kind == Update || kind == Truncate) {
+    builder_.add_written_file(*path, /*keeps_content=*/kind == Update);
+  } else if (auto file = reopen_descriptor(task_id, kind == Read ? static_cast<int>(result) : -1)) {
+    keep_first_error(builder_.add_read_file(*path, std::move(*file)));
   } else {
     builder_.add_empty_directory(*path);
   }
 }
 
-void BuildRecorder::record_read_file(const Path& path, FileDescriptor file) {
-  if (is_elf_file(file.get())) {
-    builder_.add_symlinks(path);  // record_library adds the file if it is mapped.
-  } else if (is_public_system_file(path, file.get())) {
-    keep_first_error(builder_.add_open_file(path, std::move(file), FileRole::Support));
-  } else if (!builder_.add_runtime_directory(path)) {
-    builder_.add_unlisted_file(read_descriptor_path(file.get()));
-  }
-}
-
 bool BuildRecorder::record_reload_syscall(int task_id, const Registers& registers) {
-  const auto call = read_successful_open(task_id, registers);
-  if (!call || call->is_write) return false;
-  auto file = reopen_descriptor(task_id, call->descriptor);
-  if (!file) return builder_.remove_deleted_entries(call->path);  // It may be a directory.
+  const auto descriptor = static_cast<int>(registers.rax);
+  if (descriptor < 0 || get_access_kind(registers) != AccessKind::Read) return false;
+  const Path path = read_path_argument(task_id, registers).value_or(Path());
+  auto file = reopen_descriptor(task_id, descriptor);
+  if (!file) return builder_.remove_deleted_entries(path);  // It may be a directory.
   if (is_elf_file(file->get())) return false;
   const ReplicaSpec& spec = builder_.get_spec();
   const auto known = spec.files.find(read_descriptor_path(file->get()));
@@ -246,14 +202,14 @@ bool BuildRecorder::record_reload_syscall(int task_id, const Registers& register
   if (is_known && !is_outdated(known->second, file->get())) {
     // A new symlink can enable a file, as in Debian's sites-enabled.
     const auto previous_symlinks = spec.symlinks;
-    builder_.add_symlinks(call->path);
+    builder_.add_symlinks(path);
     return spec.symlinks != previous_symlinks;
   }
   const bool is_listed =
-      is_within_any_directory(call->path.lexically_normal().native(), spec.settings.files);
-  if (!is_known && !is_listed && !is_public_system_file(call->path, file->get())) return false;
+      is_within_any_directory(path.lexically_normal().native(), spec.settings.files);
+  if (!is_known && !is_listed && !is_public_system_file(path, file->get())) return false;
   const FileRole unlisted_role = is_known ? known->second.role : FileRole::Support;
-  keep_first_error(builder_.replace_file(call->path, std::move(*file),
+  keep_first_error(builder_.replace_file(path, std::move(*file),
                                          is_listed ? FileRole::Configuration : unlisted_role));
   return true;
 }
@@ -281,16 +237,11 @@ bool BuildRecorder::record_library(int task_id, int descriptor, bool is_starting
 }
 
 void BuildRecorder::add_library(const Path& path, FileDescriptor file, bool is_starting) {
-  const FileRole role = is_libc_plugin(path) ? FileRole::Support : FileRole::Code;
-  const Result<> added = builder_.add_open_file(path, std::move(file), role);
+  const Result<> added = builder_.add_library(path, std::move(file));
   keep_first_error(added);
-  builder_.add_runtime_directory(path);  // Sessions may load other modules of the same package.
   if (is_starting || !added) return;
   late_libraries_.insert(path);
-  // The open was not observed. Its path is conventionally a symlink with fewer version components.
-  for (Path alias = path; alias.has_extension(); alias.replace_extension()) {
-    builder_.add_symlinks(alias);
-  }
+  for (const Path& alias : list_library_aliases(path)) builder_.add_symlinks(alias);
 }
 
 }  // namespace tocsin

@@ -81,7 +81,6 @@ class BuildRecorder {
   [[nodiscard]] bool is_server_start(const Path& executable, const ExecCall& call) const;
   [[nodiscard]] bool runs_recorded_executable(int task_id) const;
   bool record_server_start(int task_id);
-  void record_read_file(const Path& path, FileDescriptor file);
   void add_library(const Path& path, FileDescriptor file, bool is_starting);
   void keep_first_error(const Result<>& result);
 

@@ -70,13 +70,6 @@ std::vector<std::string> readdress_variables(std::vector<std::string> environmen
   return environment;
 }
 
-void remove_descriptor_variables(std::vector<std::string>& environment) {
-  std::erase_if(environment, [](const std::string& entry) {
-    return entry.starts_with("LISTEN_FDS=") || entry.starts_with("LISTEN_PID=") ||
-           entry.starts_with("LISTEN_FDNAMES=");
-  });
-}
-
 void print_diagnostic(const std::string& line) { std::fputs((line + "\n").c_str(), stderr); }
 
 }  // namespace tocsin

@@ -29,8 +29,6 @@ namespace tocsin {
 // supervisor_id to the caller.
 [[nodiscard]] std::vector<std::string> readdress_variables(std::vector<std::string> environment,
                                                            int supervisor_id);
-// Removes the variables that announce passed descriptors; see sd_listen_fds(3).
-void remove_descriptor_variables(std::vector<std::string>& environment);
 
 // Writes a line to standard error, or loses it if that fails.
 void print_diagnostic(const std::string& line);

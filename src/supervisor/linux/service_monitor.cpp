@@ -18,6 +18,7 @@
 #include "sandbox/linux/confinement/replica_root.h"
 #include "supervisor/linux/authentication.h"
 #include "supervisor/linux/build_identity.h"
+#include "supervisor/linux/event_dispatch.h"
 #include "supervisor/linux/instance_lock.h"
 #include "supervisor/linux/path_aliases.h"
 #include "supervisor/linux/protocol.h"
@@ -36,18 +37,6 @@ constexpr Duration kMessagePollInterval = 2ms;
 // Bounds the time for which the supervisor of an earlier run can delay the current one.
 constexpr Duration kConfirmationTimeout = 5s;
 constexpr std::size_t kMaxReleasedClientCount = 64;
-
-// Workers mount these directories with the agent's permissions, which the supervisor's user may
-// lack.
-ReplicaSpec remove_private_directories(ReplicaSpec spec,
-                                       const std::vector<std::string>& private_paths) {
-  for (const std::string& path : private_paths) {
-    std::erase_if(spec.runtime_directories, [&](const std::string& directory) {
-      return is_within_directory(path, directory) || is_within_directory(directory, path);
-    });
-  }
-  return spec;
-}
 
 class Client final : public ServiceMonitor {
  public:
@@ -356,23 +345,7 @@ class Client final : public ServiceMonitor {
     if (const Result<> spawned = spawn_supervisor(); !spawned) handle_loss(spawned.error());
   }
 
-  // A handler may destroy the client.
-  void dispatch_event(const ServiceEvent& event) const {
-    const std::shared_ptr<const Handlers> handlers = handlers_;
-    const auto call_handler = [](const auto& handler, const auto* argument) {
-      if (handler && argument) handler(*argument);
-    };
-    const auto* stop = std::get_if<ServiceStop>(&event);
-    call_handler(handlers->on_ready, std::get_if<RunningService>(&event));
-    call_handler(handlers->on_crash, std::get_if<ServiceCrash>(&event));
-    call_handler(handlers->on_exec, std::get_if<ServiceExec>(&event));
-    if (stop)
-      call_handler(stop->is_partial ? handlers->on_partial_stop : handlers->on_stopped,
-                   &stop->reason);
-    call_handler(handlers->on_filter_hit, std::get_if<ExecutionFilterHit>(&event));
-    if (handlers->on_filter_report && std::holds_alternative<FilterReport>(event))
-      handlers->on_filter_report();
-  }
+  void dispatch_event(const ServiceEvent& event) const { tocsin::dispatch_event(handlers_, event); }
 
   asio::io_context& io_context_;
   SupervisorSettings settings_;

@@ -18,6 +18,7 @@
 #include "platform/linux/network/service_socket.h"
 #include "platform/linux/process/process_control.h"
 #include "platform/socket_option.h"
+#include "sandbox/linux/spec/replica_spec.h"
 #include "supervisor/linux/orphaned_connections.h"
 #include "supervisor/linux/service_manager.h"
 

@@ -262,8 +262,10 @@ void Sandbox::handle_startup_event(const TaskEvent& event) {
     limit_process(event.task_id, context_.spec.settings.limits);
     pad_initial_stack(event.task_id);
   }
-  if (event.kind == TaskEventKind::Syscall && replica_.failure_log)
+  if (event.kind == TaskEventKind::Syscall && replica_.failure_log) {
+    if (context_.on_startup_syscall) context_.on_startup_syscall(event.task_id);
     replica_.failure_log->observe_syscall_stop(event.task_id);
+  }
   resume_replica_task(event, replica_.failure_log && state_ == State::Starting
                                  ? ResumeMode::StopAtSyscall
                                  : ResumeMode::Continue);

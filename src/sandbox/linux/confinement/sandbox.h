@@ -34,6 +34,8 @@ struct SandboxContext {
   CheckpointFilters checkpoint_filters{};
   // The checkpoints in a row that could not be made, or were never restored.
   std::size_t checkpoint_failure_count = 0;
+  // Called at each Syscall stop of a start that records why it fails.
+  std::function<void(int task_id)> on_startup_syscall{};
 
   // Waits for SIGCHLD or for `entry`.
   void wait_for_activity(pollfd& entry, Duration timeout);

@@ -2,18 +2,16 @@
 
 #include <csignal>
 
-#include "sandbox/branch_analysis.h"
-
 namespace tocsin {
 namespace {
 
 constexpr std::uint64_t kMinMappedAddress = 65536;  // The default of vm.mmap_min_addr.
 
-std::optional<BadControlTransfer> find_bad_transfer(int task_id, const Registers& values,
-                                                    const SignalInfo& info) {
-  const MemoryReader read_memory = [task_id](std::uint64_t address, std::size_t length) {
-    return read_task_memory(task_id, address, length);
-  };
+}  // namespace
+
+std::optional<BadControlTransfer> find_bad_transfer(const MemoryReader& read_memory,
+                                                    const Registers& values, int signal_code,
+                                                    std::uint64_t fault_address) {
   const BranchRegisters registers{
       {values.rax, values.rcx, values.rdx, values.rbx, values.rsp, values.rbp, values.rsi,
        values.rdi, values.r8, values.r9, values.r10, values.r11, values.r12, values.r13, values.r14,
@@ -21,12 +19,10 @@ std::optional<BadControlTransfer> find_bad_transfer(int task_id, const Registers
       values.rip,
       values.fs_base,
       values.gs_base};
-  if (info.code == SI_KERNEL) return find_noncanonical_transfer(read_memory, registers);
-  if (info.address != registers.rip) return std::nullopt;
+  if (signal_code == SI_KERNEL) return find_noncanonical_transfer(read_memory, registers);
+  if (fault_address != registers.rip) return std::nullopt;
   return reconstruct_transfer(read_memory, registers);
 }
-
-}  // namespace
 
 bool is_fault_signal(int number) {
   return number == SIGSEGV || number == SIGBUS || number == SIGILL || number == SIGFPE ||
@@ -43,7 +39,8 @@ std::optional<Fault> analyze_fault(const TaskEvent& event,
   const bool is_breakpoint = event.value == SIGTRAP && info.code == SI_KERNEL;
   fault.instruction_address = registers->rip - (is_breakpoint ? 1 : 0);
   if (event.value == SIGSEGV && fault.is_from_instruction) {
-    fault.transfer = find_bad_transfer(event.task_id, *registers, info);
+    fault.transfer = find_bad_transfer(std::bind_front(read_task_memory, event.task_id), *registers,
+                                       info.code, info.address);
     fault.is_null_dereference = info.code != SI_KERNEL && info.address < kMinMappedAddress;
   }
   if (!fault.transfer) {

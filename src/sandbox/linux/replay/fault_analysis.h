@@ -3,6 +3,7 @@
 #include <functional>
 #include <optional>
 
+#include "sandbox/branch_analysis.h"
 #include "sandbox/linux/binary/module_map.h"
 #include "sandbox/replay_outcome.h"
 
@@ -19,6 +20,12 @@ struct Fault {
       code_location;  // Of the branch if `transfer` is set, otherwise of instruction_address.
   bool is_null_dereference = false;
 };
+
+// For a SIGSEGV that an instruction raised. The result has no code_location.
+[[nodiscard]] std::optional<BadControlTransfer> find_bad_transfer(const MemoryReader& read_memory,
+                                                                  const Registers& values,
+                                                                  int signal_code,
+                                                                  std::uint64_t fault_address);
 
 // True for the signals that an instruction or abort() raises.
 [[nodiscard]] bool is_fault_signal(int number);

@@ -1,6 +1,7 @@
 #include "sandbox/linux/spec/host_paths.h"
 
 #include <elf.h>
+#include <fcntl.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -15,9 +16,11 @@ namespace {
 
 namespace filesystem = std::filesystem;
 
+constexpr std::int64_t kNanosecondsPerSecond = 1'000'000'000;
 constexpr std::array kPackageDirectories = {
     "/usr/lib/x86_64-linux-gnu", "/usr/lib", "/usr/lib64", "/usr/share", "/usr/local/lib",
     "/usr/local/share"};
+constexpr std::array kSystemDirectories = {"/etc", "/lib", "/lib64", "/usr"};
 constexpr std::array kScriptAndConfigurationExtensions = {
     ".cfg", ".cnf",        ".conf", ".config", ".ini", ".jar", ".js",   ".lua",  ".php",
     ".pl",  ".properties", ".py",   ".rb",     ".sh",  ".tcl", ".toml", ".yaml", ".yml"};
@@ -82,6 +85,12 @@ bool has_library_name(const Path& path) {
   return name.ends_with(".so") || name.find(".so.") != std::string::npos;
 }
 
+std::vector<Path> list_library_aliases(const Path& path) {
+  std::vector<Path> aliases;
+  for (Path alias = path; alias.replace_extension().has_extension();) aliases.push_back(alias);
+  return aliases;
+}
+
 bool is_libc_plugin(const Path& path) {
   const std::string name = path.filename();
   return name.starts_with("libnss_") || name.starts_with("libgcc_s.so") ||
@@ -95,6 +104,37 @@ bool is_world_readable(const Path& path, unsigned mode) {
     if ((read_file_metadata(parent).mode & S_IXOTH) == 0) return false;
   }
   return true;
+}
+
+bool is_public_system_file(const Path& path, int descriptor) {
+  const Path real_path = read_descriptor_path(descriptor);
+  return (is_within_directory(path.lexically_normal().native(), "/etc") ||
+          is_within_directory(real_path.native(), "/etc")) &&
+         is_world_readable(real_path, read_file_metadata(descriptor).mode);
+}
+
+std::int64_t read_creation_time_ns(const Path& path) {
+  struct statx status {};
+  statx(AT_FDCWD, path.c_str(), 0, STATX_CTIME | STATX_BTIME, &status);
+  const statx_timestamp time =
+      (status.stx_mask & STATX_BTIME) != 0 ? status.stx_btime : status.stx_ctime;
+  return time.tv_sec * kNanosecondsPerSecond + time.tv_nsec;
+}
+
+bool is_installed_file(int descriptor, std::uint32_t user_id, std::int64_t start_time_ns) {
+  struct stat status {};
+  if (fstat(descriptor, &status) != 0) return false;
+  const auto is_earlier = [&](const timespec& time) {
+    return time.tv_sec * kNanosecondsPerSecond + time.tv_nsec < start_time_ns;
+  };
+  // A writer can choose the modification time, and a rename or an unlink updates the change time.
+  if (read_creation_time_ns(fmt::format("/proc/self/fd/{}", descriptor)) < start_time_ns &&
+      (is_earlier(status.st_mtim) || is_earlier(status.st_ctim))) {
+    return true;
+  }
+  return status.st_uid == 0 && (status.st_mode & S_IWOTH) == 0 &&
+         (user_id != 0 ||
+          is_within_any_directory(read_descriptor_path(descriptor), kSystemDirectories));
 }
 
 bool is_script_or_configuration(const Path& path) {

@@ -21,10 +21,22 @@ inline constexpr std::uint64_t kMaxSnapshotBytes = std::uint64_t{1} << 20;
 // False for a program, also if it is position-independent. It reads the ELF headers only.
 [[nodiscard]] bool is_shared_library(int descriptor);
 [[nodiscard]] bool has_library_name(const Path& path);
+// A library is conventionally opened through a symlink with fewer version components. Returns those
+// paths, for a library whose open was not observed.
+[[nodiscard]] std::vector<Path> list_library_aliases(const Path& path);
 // glibc loads these on demand, or according to the host's name service and locale settings.
 [[nodiscard]] bool is_libc_plugin(const Path& path);
 // True if `mode` and the directories above the canonical `path` let every user read it.
 [[nodiscard]] bool is_world_readable(const Path& path, unsigned mode);
+// True for a world-readable file in /etc, or one that a symlink there names.
+[[nodiscard]] bool is_public_system_file(const Path& path, int descriptor);
+// In Unix time. A file system without birth times gives the time of the latest change.
+[[nodiscard]] std::int64_t read_creation_time_ns(const Path& path);
+// False if a service that has run as user_id since start_time_ns (Unix time), or one of its
+// clients, may have written the file. A newer file is installed only if it is root's and, for a
+// service that is root too, lies in a directory of the system's packages.
+[[nodiscard]] bool is_installed_file(int descriptor, std::uint32_t user_id,
+                                     std::int64_t start_time_ns);
 // Decides by the extension.
 [[nodiscard]] bool is_script_or_configuration(const Path& path);
 // True for a file of the command that holds the service's data in a format such as YAML: the

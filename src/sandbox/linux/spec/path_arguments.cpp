@@ -32,6 +32,30 @@ Path make_absolute(int task_id, const Path& path, int directory_descriptor) {
          path;
 }
 
+AccessKind get_access_kind(const Registers& registers) {
+  const std::uint64_t flags = registers.orig_rax == SYS_openat ? registers.rdx : registers.rsi;
+  switch (registers.orig_rax) {
+    case SYS_open:
+    case SYS_openat:
+      if ((flags & (O_ACCMODE | O_CREAT)) == 0) return AccessKind::Read;
+      return (flags & O_TRUNC) != 0 ? AccessKind::Truncate : AccessKind::Update;
+    case SYS_creat:
+      return AccessKind::Truncate;
+    case SYS_bind:
+      return AccessKind::Bind;
+    case SYS_mkdir:
+    case SYS_mkdirat:
+      return AccessKind::MakeDirectory;
+    case SYS_chdir:
+      return AccessKind::EnterDirectory;
+    case SYS_execve:
+    case SYS_execveat:
+      return AccessKind::Execute;
+    default:
+      return AccessKind::Lookup;
+  }
+}
+
 std::optional<Path> read_path_argument(int task_id, const Registers& registers) {
   const auto number = static_cast<int>(registers.orig_rax);
   const bool has_directory = std::ranges::count(kRelativePathSyscalls, number) != 0;

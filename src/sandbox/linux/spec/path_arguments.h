@@ -16,4 +16,18 @@ namespace tocsin {
 // Returns the syscall's first path, or that of its Unix socket address, in absolute form.
 [[nodiscard]] std::optional<Path> read_path_argument(int task_id, const Registers& registers);
 
+enum class AccessKind : std::uint8_t {
+  Lookup,  // Any other call with a path, such as stat.
+  Read,
+  Update,    // An open for writing that keeps the content.
+  Truncate,  // An open for writing that discards it.
+  Bind,
+  MakeDirectory,
+  EnterDirectory,
+  Execute,
+};
+
+// For a syscall that has a path argument.
+[[nodiscard]] AccessKind get_access_kind(const Registers& registers);
+
 }  // namespace tocsin

@@ -7,6 +7,7 @@
 #include "common/text.h"
 #include "platform/linux/confinement/namespaces.h"
 #include "platform/linux/process/process_control.h"
+#include "sandbox/linux/confinement/replica_root.h"
 #include "sandbox/linux/spec/spec_builder.h"
 #include "sandbox/linux/spec/tls_substitution.h"
 
@@ -14,6 +15,13 @@ namespace tocsin {
 
 bool has_literal_command(const ReplicaSpec& spec) {
   return std::ranges::count(spec.environment, kLiteralCommandVariable) != 0;
+}
+
+void remove_descriptor_variables(std::vector<std::string>& environment) {
+  std::erase_if(environment, [](const std::string& entry) {
+    return entry.starts_with("LISTEN_FDS=") || entry.starts_with("LISTEN_PID=") ||
+           entry.starts_with("LISTEN_FDNAMES=");
+  });
 }
 
 ProgramInvocation expand_command(const ReplicaSpec& spec, std::uint16_t port) {
@@ -30,6 +38,16 @@ std::vector<PrivateListener> list_replica_listeners(const ReplicaSpec& spec) {
     listeners.push_back(listener);
   }
   return listeners;
+}
+
+ReplicaSpec remove_private_directories(ReplicaSpec spec,
+                                       const std::vector<std::string>& private_paths) {
+  for (const std::string& path : private_paths) {
+    std::erase_if(spec.runtime_directories, [&](const std::string& directory) {
+      return is_within_directory(path, directory) || is_within_directory(directory, path);
+    });
+  }
+  return spec;
 }
 
 Result<Path> find_program(const std::string& name, const ReplicaSpec& spec) {

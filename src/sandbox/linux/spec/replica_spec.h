@@ -79,6 +79,8 @@ struct ReplicaSpec {
 };
 
 [[nodiscard]] bool has_literal_command(const ReplicaSpec& spec);
+// Removes the variables that announce passed descriptors; see sd_listen_fds(3).
+void remove_descriptor_variables(std::vector<std::string>& environment);
 // Returns the spec's command with `port` for each "{port}", unless the command is literal.
 [[nodiscard]] ProgramInvocation expand_command(const ReplicaSpec& spec, std::uint16_t port);
 
@@ -89,6 +91,11 @@ struct ReplicaSpec {
 // does not block on an idle socket. Receiving blocks, and reads nothing past the spec.
 [[nodiscard]] Result<> send_replica_spec(int socket, const ReplicaSpec& spec);
 [[nodiscard]] Result<ReplicaSpec> receive_replica_spec(int socket);
+
+// Workers mount the runtime directories with the agent's permissions, which the process that has
+// recorded the spec may lack. Removes those that overlap one of the canonical private_paths.
+[[nodiscard]] ReplicaSpec remove_private_directories(ReplicaSpec spec,
+                                                     const std::vector<std::string>& private_paths);
 
 // Resolves a program name with the spec's PATH and working directory.
 [[nodiscard]] Result<Path> find_program(const std::string& name, const ReplicaSpec& spec);

@@ -225,6 +225,17 @@ bool ReplicaSpecBuilder::add_runtime_directory(const Path& path) {
   return is_visible || (is_script_or_configuration(path) && add_file(path, FileRole::Support));
 }
 
+Result<> ReplicaSpecBuilder::add_read_file(const Path& path, FileDescriptor file) {
+  if (is_elf_file(file.get())) {
+    add_symlinks(path);  // add_library adds the file if it is mapped.
+  } else if (is_public_system_file(path, file.get())) {
+    return add_open_file(path, std::move(file), FileRole::Support);
+  } else if (!add_runtime_directory(path)) {
+    add_unlisted_file(read_descriptor_path(file.get()));
+  }
+  return {};
+}
+
 void ReplicaSpecBuilder::add_written_file(const Path& path, bool keeps_content) {
   add_scratch_directory(path.parent_path());
   std::error_code error;

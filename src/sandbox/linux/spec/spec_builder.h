@@ -24,6 +24,12 @@ class ReplicaSpecBuilder {
   // Adds an ELF file with its loader and libraries, a script with its interpreter, and any other
   // file as configuration.
   [[nodiscard]] Result<> add_file_with_dependencies(const Path& path);
+  // Each adds an open ELF file that a process runs, with its package's directory. A program's
+  // loader is added too.
+  [[nodiscard]] Result<> add_program(const Path& path, FileDescriptor file);
+  [[nodiscard]] Result<> add_library(const Path& path, FileDescriptor file);
+  // Adds a file that the service's start reads, if it is public in /etc or belongs to a package.
+  [[nodiscard]] Result<> add_read_file(const Path& path, FileDescriptor file);
   // Adds the directory of the installed package that holds `path`, without the service's data in
   // it. Returns false if there is no such directory, or if `path` is such data.
   bool add_runtime_directory(const Path& path);

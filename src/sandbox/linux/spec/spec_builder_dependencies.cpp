@@ -54,6 +54,24 @@ void ReplicaSpecBuilder::add_libc_runtime_files() {
   std::ignore = add_file(kUnwindLibrary, FileRole::Support);
 }
 
+Result<> ReplicaSpecBuilder::add_program(const Path& path, FileDescriptor file) {
+  const auto executable = ElfFile::open(fmt::format("/proc/self/fd/{}", file.get()));
+  const std::string loader = executable ? executable->read_interpreter() : "";
+  TOCSIN_RETURN_IF_ERROR(add_open_file(path, std::move(file), FileRole::Code));
+  add_runtime_directory(path);
+  if (loader.empty()) return {};
+  TOCSIN_ASSIGN_OR_RETURN(loader_file, open_regular_file(spec_.working_directory / Path(loader)));
+  if (!is_elf_file(loader_file.get())) return make_error("loader={} is no ELF file", loader);
+  return add_open_file(loader, std::move(loader_file), FileRole::Code);
+}
+
+Result<> ReplicaSpecBuilder::add_library(const Path& path, FileDescriptor file) {
+  const FileRole role = is_libc_plugin(path) ? FileRole::Support : FileRole::Code;
+  Result<> added = add_open_file(path, std::move(file), role);
+  add_runtime_directory(path);  // Sessions may load other modules of the same package.
+  return added;
+}
+
 Result<> ReplicaSpecBuilder::add_file_with_dependencies(const Path& path) {
   const Path canonical_path = add_symlinks(path);
   const auto existing = spec_.files.find(canonical_path);

@@ -1,0 +1,172 @@
+#include "observer/linux/build_tracker.h"
+
+#include <sys/stat.h>
+
+#include "platform/clock.h"
+#include "sandbox/linux/confinement/replica_root.h"
+#include "sandbox/linux/spec/host_paths.h"
+
+namespace tocsin {
+namespace {
+
+constexpr Duration kRetryInterval = std::chrono::seconds(10);
+
+bool has_same_ports(const std::vector<BackendRoute>& first,
+                    const std::vector<BackendRoute>& second) {
+  const auto get_port = [](const BackendRoute& route) {
+    return std::pair(route.protocol, route.backend.port);
+  };
+  return std::ranges::equal(first, second, {}, get_port, get_port);
+}
+
+// The paths whose change on disk gives the next start another spec.
+std::set<std::string> list_source_paths(const ReplicaSpec& spec) {
+  std::set<std::string> paths;
+  for (const auto& [path, file] : spec.files) {
+    if (file.role != FileRole::Seed) paths.insert(path);
+  }
+  for (const auto& [path, target] : spec.symlinks) {
+    if (!S_ISDIR(read_file_metadata(path).mode)) paths.insert(path);
+  }
+  // A new file in such a directory may be one that the configuration includes.
+  for (const auto& [path, mode] : spec.directory_modes) {
+    if (!is_within_any_directory(path, spec.scratch_directories) && path.starts_with("/etc/"))
+      paths.insert(path);
+  }
+  return paths;
+}
+
+}  // namespace
+
+void BuildTracker::set_settings(const SupervisorSettings& settings) {
+  if (settings.replica.files != settings_.replica.files) kept_files_.clear();
+  has_new_settings_ |= settings.replica != settings_.replica ||
+                       settings.private_paths != settings_.private_paths ||
+                       !settings.replica.seed_data.empty();
+  settings_ = settings;
+}
+
+bool BuildTracker::has_changed_on_disk() const {
+  return std::ranges::any_of(disk_versions_, [](const auto& entry) {
+    return read_file_metadata(entry.first) != entry.second;
+  });
+}
+
+std::map<std::string, ReplicaFile> BuildTracker::open_new_code(const ServerSnapshot& server) const {
+  std::map<std::string, ReplicaFile> files;
+  for (const auto& [path, link] : server.mapped_code) {
+    const FileMetadata metadata = read_file_metadata(link);
+    const auto is_mapped_file = [&](const auto& entry) {
+      return entry.second.descriptor &&
+             read_file_metadata(entry.second.descriptor->get()).is_same_file(metadata);
+    };
+    const auto known = kept_files_.find(path);
+    if (known != kept_files_.end() ? is_mapped_file(*known)
+                                   : std::ranges::any_of(kept_files_, is_mapped_file)) {
+      continue;
+    }
+    auto file = open_regular_file(link);
+    if (!file || !is_elf_file(file->get())) continue;
+    if (known != kept_files_.end() || path == server.launch.command.program ||
+        is_installed_file(file->get(), server.launch.user_id, installation_time_ns_)) {
+      files[path] = {FileRole::Code, (metadata.mode & 0111) != 0,
+                     std::make_shared<const FileDescriptor>(std::move(*file))};
+    }
+  }
+  return files;
+}
+
+ReplicaSpec BuildTracker::describe_server(const ServerSnapshot& server) const {
+  const Launch& launch = server.launch;
+  ReplicaSpec spec{.program = launch.command.program,
+                   .arguments = launch.command.arguments,
+                   .environment = launch.command.environment,
+                   .working_directory = launch.working_directory,
+                   .protocol = server.listeners.front().protocol,
+                   .port = server.listeners.front().backend.port,
+                   .user_id = launch.user_id,
+                   .group_id = launch.group_id,
+                   .files = kept_files_,
+                   .settings = settings_.replica};
+  std::vector<PrivateListener>& extra_listeners = spec.settings.extra_listeners;
+  extra_listeners.resize(server.listeners.size() - 1);
+  for (std::size_t index = 0; index < extra_listeners.size(); ++index) {
+    const BackendRoute& listener = server.listeners[index + 1];
+    extra_listeners[index] = {listener.protocol, listener.backend.port,
+                              extra_listeners[index].uses_tls};
+  }
+  return spec;
+}
+
+void BuildTracker::follow_server(const ServerSnapshot& server, Cause cause) {
+  const bool has_same_command = launch_ &&
+                                launch_->command.program == server.launch.command.program &&
+                                launch_->command.arguments == server.launch.command.arguments;
+  // A recording in progress may have read a file before its change.
+  const bool is_outdated =
+      !has_same_command || (cause != Cause::Scan && (recording_ || has_changed_on_disk()));
+  const bool is_start = cause == Cause::Start || cause == Cause::RestartAfterCrash;
+  if (cause == Cause::Start || (is_start && is_outdated)) {
+    installation_time_ns_ = get_unix_time_ns() - (get_current_time() - server.start_time).count();
+  }
+  if (is_outdated) {
+    // A reload loads no code again.
+    std::erase_if(kept_files_, [&](const auto& entry) {
+      return is_start || entry.second.role != FileRole::Code;
+    });
+  } else if (recording_ && has_same_ports(listeners_, server.listeners)) {
+    return;
+  }
+  std::map<std::string, ReplicaFile> new_code = open_new_code(server);
+  if (!is_outdated && !has_new_settings_ && new_code.empty() && launch_ == server.launch &&
+      has_same_ports(listeners_, server.listeners) && get_current_time() < retry_time_) {
+    return;
+  }
+  std::erase_if(disk_versions_,
+                [&](const auto& entry) { return !kept_files_.contains(entry.first); });
+  for (auto& [path, file] : new_code) {
+    disk_versions_[path] = read_file_metadata(file.descriptor->get());
+    kept_files_[path] = std::move(file);
+  }
+  launch_ = server.launch;
+  listeners_ = server.listeners;
+  has_new_settings_ = false;
+  start_recording(describe_server(server), server.process_id);
+}
+
+void BuildTracker::start_recording(ReplicaSpec spec, int server_id) {
+  auto recorder = SpecRecorder::start(
+      spec, {server_id, agent_identity_, settings_.private_paths, installation_time_ns_});
+  if (!recorder) spec.setup_error = recorder.error().message;
+  recording_.emplace(Recording{std::move(spec), std::nullopt, get_unix_time_ns()});
+  if (!recorder) return finish_recording();
+  recording_->recorder.emplace(std::move(*recorder));
+}
+
+int BuildTracker::get_descriptor() const {
+  return recording_ && recording_->recorder ? recording_->recorder->get_descriptor() : -1;
+}
+
+void BuildTracker::finish_recording() {
+  std::optional<Recording> recording = std::exchange(recording_, std::nullopt);
+  if (!recording) return;
+  ReplicaSpec spec = std::move(recording->spec);
+  if (recording->recorder) {
+    Result<ReplicaSpec> recorded = recording->recorder->receive_spec();
+    if (recorded) spec = std::move(*recorded);
+    if (!recorded) spec.setup_error = recorded.error().message;
+  }
+  retry_time_ = spec.setup_error.empty() ? TimePoint::max() : get_current_time() + kRetryInterval;
+  for (const auto& [path, file] : spec.files) {
+    if (file.role != FileRole::Seed) kept_files_[path] = file;
+  }
+  for (const std::string& path : list_source_paths(spec)) {
+    const FileMetadata metadata = read_file_metadata(path);
+    disk_versions_.try_emplace(
+        path, metadata.change_time_ns < recording->start_time_ns ? metadata : FileMetadata());
+  }
+  const BuildId build_id = hasher_.compute_build_id(spec);
+  build_ = std::make_shared<const Build>(Build{std::move(spec), build_id});
+}
+
+}  // namespace tocsin

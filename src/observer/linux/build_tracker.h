@@ -1,0 +1,83 @@
+#pragma once
+
+#include <optional>
+
+#include "observer/linux/launch_history.h"
+#include "observer/linux/spec_recorder.h"
+#include "supervisor/linux/build_identity.h"
+#include "supervisor/settings.h"
+
+namespace tocsin {
+
+// What a scan has found about a server that listens.
+struct ServerSnapshot {
+  int process_id = 0;
+  TimePoint start_time;
+  Launch launch;
+  std::vector<BackendRoute> listeners;      // By listener index; not empty.
+  std::map<std::string, Path> mapped_code;  // See list_mapped_code.
+};
+
+// Keeps the ReplicaSpec and the build ID of an attached service equal to what it runs. A recording
+// takes several replica starts, so it runs in the background, and only if something has changed.
+class BuildTracker {
+ public:
+  enum class Cause : std::uint8_t {
+    Scan,    // The server has read no file again, so changes on disk do not concern it.
+    Reload,  // It may have read its configuration again.
+    RestartAfterCrash,
+    Start,
+  };
+  struct Build {
+    ReplicaSpec spec;
+    BuildId build_id;
+  };
+
+  explicit BuildTracker(UserIdentity agent_identity) : agent_identity_(agent_identity) {}
+
+  // Takes effect at the next follow_server.
+  void set_settings(const SupervisorSettings& settings);
+  void follow_server(const ServerSnapshot& server, Cause cause);
+
+  // Readable once the recording has ended; -1 if there is none.
+  [[nodiscard]] int get_descriptor() const;
+  // Call follow_server afterwards, because the server may have changed meanwhile.
+  void finish_recording();
+
+  // Null during a recording, and before the first.
+  [[nodiscard]] std::shared_ptr<const Build> get_build() const {
+    return recording_ ? nullptr : build_;
+  }
+
+ private:
+  using FileVersions = std::map<std::string, FileMetadata>;
+  struct Recording {
+    ReplicaSpec spec;
+    std::optional<SpecRecorder> recorder;
+    std::int64_t start_time_ns = 0;
+  };
+
+  [[nodiscard]] ReplicaSpec describe_server(const ServerSnapshot& server) const;
+  // Returns the installed files that the server has mapped and the build lacks.
+  [[nodiscard]] std::map<std::string, ReplicaFile> open_new_code(
+      const ServerSnapshot& server) const;
+  [[nodiscard]] bool has_changed_on_disk() const;
+  void start_recording(ReplicaSpec spec, int server_id);
+
+  UserIdentity agent_identity_;
+  SupervisorSettings settings_;
+  BuildHasher hasher_;
+  std::optional<Recording> recording_;
+  std::shared_ptr<const Build> build_;
+  std::optional<Launch> launch_;         // Of the latest recording.
+  std::vector<BackendRoute> listeners_;  // The same.
+  // Of the files that the next recording keeps, and of their directories in /etc.
+  FileVersions disk_versions_;
+  std::map<std::string, ReplicaFile> kept_files_;
+  bool has_new_settings_ = false;
+  // Unix time. A crash does not advance it, because a client can cause one.
+  std::int64_t installation_time_ns_ = 0;
+  TimePoint retry_time_ = TimePoint::max();  // After a recording that has failed.
+};
+
+}  // namespace tocsin

@@ -1,0 +1,68 @@
+#include "observer/linux/listener_selection.h"
+
+#include <algorithm>
+#include <fstream>
+
+namespace tocsin {
+namespace {
+
+using Port = std::pair<Protocol, std::uint16_t>;
+
+Port get_port(const ListeningSocket& socket) { return {socket.protocol, socket.endpoint.port}; }
+
+std::vector<Port> list_configured_ports(const SupervisorSettings& settings) {
+  std::vector<Port> ports = {{settings.protocol, settings.service_port}};
+  for (const PrivateListener& listener : settings.replica.extra_listeners) {
+    const std::uint16_t port = listener.service_port != 0 ? listener.service_port : listener.port;
+    ports.emplace_back(listener.protocol, port != 0 ? port : settings.service_port);
+  }
+  return ports;
+}
+
+}  // namespace
+
+Result<std::vector<ListeningSocket>> select_listeners(std::vector<ListeningSocket> sockets,
+                                                      const SupervisorSettings& settings,
+                                                      PortRange ephemeral_ports) {
+  // A port's first socket is an IPv4 one if there is any, and a wildcard before the others.
+  std::ranges::sort(sockets, {}, [](const ListeningSocket& socket) {
+    const std::string& address = socket.endpoint.address;
+    return std::tuple(get_port(socket), address.find(':') != std::string::npos,
+                      address != "::", address);
+  });
+  sockets.erase(std::ranges::unique(sockets, {}, get_port).begin(), sockets.end());
+  std::vector<ListeningSocket> listeners;
+  if (settings.service_port != 0) {
+    for (const Port& port : list_configured_ports(settings)) {
+      const auto socket = std::ranges::find(sockets, port, get_port);
+      if (socket == sockets.end())
+        return make_error("the service does not listen on {} port={}", to_string(port.first),
+                          port.second);
+      listeners.push_back(*socket);
+    }
+    return listeners;
+  }
+  std::ranges::copy_if(sockets, std::back_inserter(listeners), [&](const ListeningSocket& socket) {
+    return socket.endpoint.port < ephemeral_ports.first ||
+           socket.endpoint.port > ephemeral_ports.last;
+  });
+  if (listeners.empty()) {
+    std::ranges::copy_if(sockets, std::back_inserter(listeners),
+                         [&](const ListeningSocket& socket) {
+                           return socket.protocol == Protocol::Tcp || sockets.size() == 1;
+                         });
+  }
+  if (listeners.empty()) return make_error("the service listens on no port");
+  if (listeners.size() > kMaxBackendRouteCount)
+    return make_error("the service's port_count={} exceeds {}", listeners.size(),
+                      kMaxBackendRouteCount);
+  return listeners;
+}
+
+PortRange read_ephemeral_ports() {
+  PortRange range;
+  std::ifstream("/proc/sys/net/ipv4/ip_local_port_range") >> range.first >> range.last;
+  return range;
+}
+
+}  // namespace tocsin

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstdint>
+
+#include "sandbox/linux/spec/replica_spec.h"
+
+namespace tocsin {
+
+// Completes the spec of a running service whose start nobody observed. It starts a replica, adds
+// what that replica looked for in vain and the host has, and repeats until nothing is added.
+// - The open Code files of `spec` are the running ones. They stay, even if replaced on disk.
+// - It adds code, configuration, public files of /etc and packages, and no data. A program or
+// library
+//   that is_installed_file rejects for start_time_ns is data.
+// - Files are read with the caller's permissions. The caller meets those of probe_replica_start.
+// A replica that still fails is no error: the pool that starts it reports why.
+[[nodiscard]] Result<ReplicaSpec> discover_replica_spec(const ReplicaSpec& spec,
+                                                        std::vector<std::string> private_paths,
+                                                        std::int64_t start_time_ns);
+
+}  // namespace tocsin

@@ -1,0 +1,44 @@
+#include "sandbox/linux/spec/start_probe.h"
+
+#include <csignal>
+
+#include "sandbox/linux/confinement/sandbox.h"
+#include "sandbox/linux/confinement/syscall_policy.h"
+#include "sandbox/linux/spec/host_paths.h"
+
+namespace tocsin {
+namespace {
+
+constexpr std::size_t kMaxAccessCount = 4 * kMaxReplicaFileCount;
+
+std::optional<PathAccess> read_path_access(int task_id) {
+  const auto registers = read_registers(task_id);
+  if (!registers || !is_at_syscall_exit(task_id)) return std::nullopt;
+  const std::optional<Path> path = read_path_argument(task_id, *registers);
+  if (!path || is_kernel_path(path->lexically_normal())) return std::nullopt;
+  const auto result = static_cast<std::int64_t>(registers->rax);
+  return PathAccess{*path, get_access_kind(*registers), result < 0 ? static_cast<int>(-result) : 0};
+}
+
+}  // namespace
+
+Result<std::vector<PathAccess>> probe_replica_start(const ReplicaSpec& spec) {
+  TOCSIN_ASSIGN_OR_RETURN(policy, compile_replica_policy(spec.user_id == 0));
+  SandboxContext context{spec, std::move(policy), {}, SignalReceiver({SIGCHLD}), {}};
+  std::vector<PathAccess> accesses;
+  std::set<PathAccess> known_accesses;
+  context.has_start_failed = true;  // Stops the replica at each syscall.
+  context.on_startup_syscall = [&](int task_id) {
+    const std::optional<PathAccess> access = read_path_access(task_id);
+    if (access && accesses.size() < kMaxAccessCount && known_accesses.insert(*access).second)
+      accesses.push_back(*access);
+  };
+  TOCSIN_ASSIGN_OR_RETURN(sandbox, Sandbox::create(context));
+  TOCSIN_RETURN_IF_ERROR(sandbox->start_replica());
+  pollfd no_descriptor{-1, 0, 0};
+  while (sandbox->advance_state() && sandbox->get_state() == Sandbox::State::Starting)
+    context.wait_for_activity(no_descriptor, sandbox->get_advance_timeout());
+  return accesses;
+}
+
+}  // namespace tocsin

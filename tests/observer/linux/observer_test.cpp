@@ -1,0 +1,212 @@
+#include <csignal>
+
+#include "platform/linux/process/procfs.h"
+#include "tests/observer/linux/observed_service.h"
+
+namespace tocsin {
+namespace {
+
+using testing::ElementsAre;
+using testing::EndsWith;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+const std::vector<std::string> kFixtureCommand = {kFixtureService, "single", "7000"};
+constexpr const char* kHttpRequest = "GET / HTTP/1.0\r\n\r\n";
+
+class ServerModelTest : public ObservedServiceTest,
+                        public testing::WithParamInterface<std::string> {};
+
+TEST_P(ServerModelTest, reports_start_and_crash) {
+  const Protocol protocol = GetParam() == "udp" ? Protocol::Udp : Protocol::Tcp;
+  attach_service();
+  EXPECT_THAT(stop_reasons_, ElementsAre("the service has no process"));
+  start_fixture(GetParam());
+  const RunningService service = wait_for_start();
+  ASSERT_EQ(service.routes.size(), 1);
+  EXPECT_EQ(service.routes[0].protocol, protocol);
+  EXPECT_EQ(service.backend.port, kPort);
+  EXPECT_EQ(FixturePool(service.replica_spec).run_command("echo a"), "a");
+  EXPECT_EQ(send_request({"127.0.0.1", kPort}, "handle-faults", protocol), "ok");
+
+  const FileDescriptor client = require_value(create_replay_client(protocol));
+  require_value(connect_to_ipv4(client.get(), {"127.0.0.1", kPort}));
+  const std::string trigger = fmt::format("return {}", kNonCanonicalAddress);
+  ASSERT_TRUE(wait_until([&] { return send_available(client.get(), trigger) == trigger.size(); }));
+  const ServiceCrash crash = wait_for_event(crashes_);
+  EXPECT_EQ(crash.signal_number, SIGSEGV);
+  EXPECT_EQ(crash.transfer.value_or(BadControlTransfer{}).target, kNonCanonicalAddress);
+}
+
+INSTANTIATE_TEST_SUITE_P(Observer, ServerModelTest,
+                         testing::Values("single", "epoll", "threaded", "forking", "udp", "ipv6",
+                                         "daemon", "leaderless"),
+                         [](const auto& parameter) { return parameter.param; });
+
+TEST_F(ObservedServiceTest, attaches_without_tracing_and_reports_execs) {
+  const RunningService service = attach_after_start(kFixtureCommand, "echo a");
+  EXPECT_TRUE(is_untraced_process(service.process_id));
+  EXPECT_EQ(ReplicaSpec(service.replica_spec).arguments, kFixtureCommand);
+  EXPECT_EQ(run_command("system exit 1"), "failed");
+  const ServiceExec exec = wait_for_event(execs_);
+  EXPECT_EQ(exec.call.path, "/bin/sh");
+  EXPECT_EQ(exec.call.arguments.back(), "exit 1");
+}
+
+TEST_F(ObservedServiceTest, keeps_the_build_across_a_crash_and_a_new_cgroup) {
+  const RunningService first = attach_after_start(kFixtureCommand, "echo a");
+  run_command(fmt::format("return {}", kUnmappedAddress));
+  EXPECT_EQ(wait_for_event(crashes_).transfer.value_or(BadControlTransfer{}).target,
+            kUnmappedAddress);
+  wait_for_event(stop_reasons_);
+  EXPECT_FALSE(first.build_flag->is_set());
+  start_fixture();
+  EXPECT_EQ(wait_for_start(1).build_id, first.build_id);
+  const RunningService third = restart_service(kFixtureCommand);
+  EXPECT_EQ(third.build_id, first.build_id);
+  EXPECT_TRUE(third.build_flag->is_set());
+}
+
+TEST_F(ObservedServiceTest, replica_runs_the_program_that_an_update_has_replaced) {
+  const std::string program =
+      write_service_file("service", require_value(read_file(kFixtureService)));
+  start_fixture("single", program);
+  ASSERT_TRUE(wait_until([&] { return run_command("echo a") == "a"; }));
+  write_service_file("service", require_value(read_file(kStaticFixtureService)));
+  attach_service();
+  const ReplicaSpec spec = wait_for_start().replica_spec;
+  EXPECT_EQ(require_value(read_open_file(spec.files.at(program).descriptor->get())),
+            require_value(read_file(kFixtureService)));
+  EXPECT_EQ(FixturePool(spec).run_command("echo a"), "a");
+
+  const RunningService updated = restart_service({program, "single", "7000"});
+  EXPECT_NE(updated.build_id, starts_[0].build_id);
+  EXPECT_EQ(FixturePool(updated.replica_spec).run_command("echo a"), "a");
+}
+
+TEST_F(ObservedServiceTest, next_agent_gets_the_state_and_the_crash_that_it_missed) {
+  const RunningService first = attach_after_start({kFixtureService, "forking", "7000"}, "echo a");
+  client_.reset();
+  run_command("abort");
+  connect_agent();
+  EXPECT_EQ(wait_for_start(1).build_id, first.build_id);
+  EXPECT_EQ(wait_for_event(crashes_).signal_number, SIGABRT);
+}
+
+TEST_F(ObservedServiceTest, service_outlives_its_observer) {
+  const RunningService first = attach_after_start(kFixtureCommand, "echo a");
+  observer_.reset();
+  EXPECT_THAT(wait_for_event(stop_reasons_), HasSubstr("observer was lost"));
+  observer_ = require_value(spawn_observer(options_));
+  EXPECT_EQ(wait_for_start(1).build_id, first.build_id);
+  stop_observer(options_.socket_path);
+  EXPECT_EQ(observer_->wait_for_exit(kTestTimeout), 0);
+  EXPECT_EQ(run_command("echo a"), "a");
+}
+
+TEST_F(ObservedServiceTest, names_a_configured_port_that_does_not_listen) {
+  settings_.service_port = kPort + 1;
+  attach_service();
+  start_fixture();
+  EXPECT_TRUE(wait_until(io_context_, [&] { return stop_reasons_.back().ends_with("port=7001"); }));
+  EXPECT_THAT(starts_, IsEmpty());
+}
+
+TEST_F(ObservedServiceTest, agent_cannot_read_root_files_through_its_settings) {
+  options_.agent_identity = kNobodyIdentity;
+  const std::string program =
+      write_service_file("service", require_value(read_file(kFixtureService)));
+  const std::string secret = write_service_file("secret.conf", "secret", 0600);
+  settings_.replica.files = {secret};
+  const ReplicaSpec spec = attach_after_start({program, "single", "7000"}, "echo a").replica_spec;
+  EXPECT_THAT(spec.setup_error, HasSubstr(secret));
+  EXPECT_FALSE(spec.files.contains(secret));
+
+  settings_.replica.files = {write_service_file("public.conf", "public", 0644)};
+  client_->update_replica_settings(settings_.replica);
+  const ReplicaSpec next_spec = wait_for_start(1).replica_spec;
+  EXPECT_EQ(next_spec.files.at(settings_.replica.files[0]).content, "public");
+  EXPECT_EQ(FixturePool(next_spec).run_command("echo a"), "a");
+}
+
+TEST_F(ObservedServiceTest, python_replica_finds_the_modules_that_the_script_imports) {
+  std::filesystem::create_directory(directory_.get_path() / "package");
+  write_service_file("package/__init__.py", "REPLY = b'imported'\n");
+  const std::string unused = write_service_file("unused.py", "");
+  const std::string script = write_service_file("server.py", R"(#!/usr/bin/python3 -B
+import decimal, package, socketserver
+class Handler(socketserver.StreamRequestHandler):
+    def handle(self):
+        self.rfile.readline()
+        self.wfile.write(package.REPLY)
+socketserver.TCPServer(("", 7000), Handler).serve_forever()
+)");
+  const ReplicaSpec spec = attach_after_start({script}, "a\n").replica_spec;
+  EXPECT_EQ(FixturePool(spec).run_command("a\n"), "imported");
+  EXPECT_FALSE(spec.files.contains(unused));
+}
+
+// Debian's unmodified servers and configuration, with empty state and benign requests only.
+class PackagedServiceTest : public ObservedServiceTest {
+ protected:
+  static void cover_directories(std::initializer_list<const char*> paths) {
+    for (const char* path : paths) require_value(mount_tmpfs(path, "mode=777"));
+  }
+};
+
+TEST_F(PackagedServiceTest, redis_replica_has_the_configuration_and_none_of_the_data) {
+  constexpr std::uint16_t kRedisPort = 6379;
+  cover_directories({"/run", "/var/lib/redis", "/var/log/redis"});
+  const std::vector<std::string> command = {"setpriv",
+                                            "--reuid=redis",
+                                            "--regid=redis",
+                                            "--clear-groups",
+                                            "/usr/bin/redis-server",
+                                            "/etc/redis/redis.conf",
+                                            "--daemonize",
+                                            "no"};
+  const RunningService first = attach_after_start(command, "PING\r\n", kRedisPort);
+  EXPECT_EQ(run_command("SET live 1\r\n", kRedisPort), "+OK\r\n");
+  EXPECT_EQ(run_command("SAVE\r\n", kRedisPort), "+OK\r\n");
+  const RunningService second = restart_service(command);
+  EXPECT_EQ(second.build_id, first.build_id);
+  for (const RunningService& service : {first, second}) {
+    FixturePool pool(service.replica_spec);
+    EXPECT_THAT(pool.replay_session({"DBSIZE\r\n", "CONFIG GET dir\r\n", "SAVE\r\n"}).replies,
+                ElementsAre(":0\r\n", HasSubstr("/var/lib/redis"), "+OK\r\n"));
+  }
+}
+
+TEST_F(PackagedServiceTest, nginx_replica_follows_a_reload_of_an_included_file) {
+  constexpr std::uint16_t kHttpPort = 80;
+  cover_directories({"/run", "/var/lib/nginx", "/var/log/nginx", "/etc/nginx/conf.d"});
+  const auto write_site = [](const char* body) {
+    require_value(write_file("/etc/nginx/conf.d/site.conf",
+                             fmt::format("server {{ listen 81; return 200 {}; }}", body)));
+  };
+  const auto ask_site = [](const RunningService& service) {
+    FixturePool pool(service.replica_spec);
+    ReplayScript script{{kHttpRequest}};
+    script.layout.routes = {{.listener_index = 1}};
+    return require_value(require_value(pool.get_pool().acquire()).replay_script(script)).replies;
+  };
+  write_site("first");
+  const RunningService first = attach_after_start({"/usr/sbin/nginx"}, kHttpRequest, kHttpPort);
+  ASSERT_EQ(first.routes.size(), 2);
+  EXPECT_THAT(FixturePool(first.replica_spec).run_command(kHttpRequest),
+              HasSubstr("Server: nginx"));
+  EXPECT_EQ(restart_service({"/usr/sbin/nginx"}).build_id, first.build_id);
+
+  write_site("second");
+  EXPECT_THAT(ask_site(first), ElementsAre(EndsWith("first")));
+  ASSERT_TRUE(wait_until(io_context_, [&] {
+    return read_status_field(starts_.back().process_id, "NSsid") ==
+           std::to_string(starts_.back().process_id);  // It has become a daemon.
+  }));
+  signal_process(starts_.back().process_id, SIGHUP);
+  ASSERT_TRUE(wait_until(io_context_, [&] { return starts_.back().build_id != first.build_id; }));
+  EXPECT_THAT(ask_site(starts_.back()), ElementsAre(EndsWith("second")));
+}
+
+}  // namespace
+}  // namespace tocsin
