@@ -34,6 +34,7 @@ check_module(src/metrics)
 check_module(src/pcap)
 check_module(src/process_hooks)
 check_module(src/network_hooks process_hooks)
+check_module(src/resources)
 check_module(src/roster)
 check_module(src/store)
 check_module(src/tls)
@@ -50,12 +51,12 @@ check_module(src/filter execution_filter)
 check_module(src/trace filter sandbox)
 check_module(src/derivation filter trace)
 check_module(src/verifier alert binding call_policy derivation execution_filter filter sandbox trace)
-check_module(src/worker alert call_policy filter sandbox verifier)
+check_module(src/worker alert call_policy filter resources sandbox verifier)
 
 # Around the live service.
 check_module(src/supervisor execution_filter sandbox)
 check_module(src/observer execution_filter process_hooks sandbox supervisor)
-check_module(src/screening binding call_policy execution_filter sandbox tls)
+check_module(src/screening binding call_policy execution_filter resources sandbox tls)
 check_module(src/guard binding filter network_hooks screening tls)
 check_module(src/detector binding call_policy guard verifier worker)
 
@@ -63,7 +64,7 @@ check_module(src/detector binding call_policy guard verifier worker)
 check_module(src/config alert call_policy detector guard overlay roster supervisor tls)
 check_module(src/adoption alert config)
 check_module(src/report alert roster)
-check_module(src/agent alert config detector directive filter guard overlay roster screening store
+check_module(src/agent alert config detector directive filter guard overlay resources roster screening store
   supervisor transport verifier worker)
 check_module(src/cli adoption agent alert config directive metrics pcap report roster sandbox
   supervisor)

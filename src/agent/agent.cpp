@@ -10,6 +10,7 @@
 #include "config/file_checks.h"
 #include "platform/clock.h"
 #include "platform/random.h"
+#include "resources/host_resources.h"
 #include "roster/roster_update.h"
 
 namespace tocsin {
@@ -68,6 +69,9 @@ Result<> Agent::start(CompletionHandler handler) {
   TOCSIN_RETURN_IF_ERROR(incidents_.load_history(host.name, host.public_key.get_bytes()));
   TOCSIN_RETURN_IF_ERROR(directives_.load_directives(config_.operator_key));
   TOCSIN_RETURN_IF_ERROR(renames_.load_services());
+  HostResources::get(context_.io_context).set_recovery_handler([this] {
+    node_.handle_replica_change(get_current_time());
+  });
   send_service_names();
   configure_services(config_, std::move(handler));
 

@@ -13,6 +13,7 @@
 #include "platform/heap.h"
 #include "platform/local_socket.h"
 #include "platform/signals.h"
+#include "resources/host_resources.h"
 
 namespace tocsin {
 namespace {
@@ -65,6 +66,7 @@ Result<> run_agent(const Config& config) {
           schedule_heap_release(heap_timer);
         });
       });
+  HostResources::get(io_context).raise_own_priority();
   Result<> startup_result;
   TOCSIN_RETURN_IF_ERROR(agent.start([&](const Result<>& result) {
     startup_result = result;

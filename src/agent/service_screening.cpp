@@ -7,7 +7,7 @@ ServiceScreening::ServiceScreening(const HostContext& context, FilterCatalog& ca
     : guard_(context.guard),
       catalog_(catalog),
       service_(std::move(service)),
-      launcher_(context.io_context) {
+      launcher_(context.io_context, service_) {
   catalog.set_change_handler([this, token = std::weak_ptr(lifetime_token_)] {
     if (!token.expired()) update_guard();
   });

@@ -3,6 +3,7 @@
 #include "agent/listener_health.h"
 #include "agent/saved_state.h"
 #include "platform/clock.h"
+#include "resources/host_resources.h"
 
 namespace tocsin {
 namespace {
@@ -149,6 +150,14 @@ Json describe_overlay(const overlay::NodeStatus& node, const TransportStatus& tr
           {"penalty_count", counters.penalty_count}};
 }
 
+Json describe_resources(const ResourceStatus& resources) {
+  return {{"available_bytes", resources.available_bytes},
+          {"reserved_bytes", resources.reserved_bytes},
+          {"replica_count", resources.replica_count},
+          {"can_raise_priority", resources.can_raise_priority},
+          {"shortage", resources.shortage}};
+}
+
 // Lists the conditions that need an operator.
 std::vector<std::string> list_warnings(const Agent& agent, const overlay::NodeStatus& node,
                                        const TransportStatus& transport) {
@@ -177,6 +186,8 @@ Json describe_host(const Agent& agent,
               {"store_failure_count", agent.get_context().store.get_status().failed_commit_count},
               {"lease", describe_lease(node, *identity.roster, identity.index, get_current_time())},
               {"overlay", describe_overlay(node, transport, *identity.roster)},
+              {"resources",
+               describe_resources(HostResources::get(agent.get_context().io_context).get_status())},
               {"warnings", list_warnings(agent, node, transport)}};
   std::map<std::string, std::vector<std::string>> filter_ids_by_service;
   for (const auto& [name, service] : agent.get_services()) {

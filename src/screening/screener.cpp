@@ -39,6 +39,8 @@ constexpr Duration kSlowStepDuration = std::chrono::microseconds(500);
 constexpr double kSampleWeight = 1.0 / 128;
 // A full batch of task events leaves no signal pending.
 constexpr Duration kMaxReceiveTimeout = std::chrono::seconds(1);
+constexpr Duration kExitIdleTimeout = std::chrono::milliseconds(2);
+constexpr Duration kMaxExitDelay = std::chrono::milliseconds(500);
 
 bool has_no_step(const ScreenedSession* session) {
   return session->get_step_connection() == nullptr;
@@ -100,9 +102,22 @@ Duration Screener::get_receive_timeout() const {
 }
 
 bool Screener::receive_requests() {
-  pollfd entry{static_cast<PolledSocket>(channel_), POLLIN, 0};
-  context_.replica->wait_for_activity(entry, get_receive_timeout());
+  const bool is_exit_requested = exit_deadline_ != TimePoint::max();
+  pollfd entry{static_cast<PolledSocket>(is_exit_requested ? channel_ : wait_descriptor_), POLLIN,
+               0};
+  context_.replica->wait_for_activity(
+      entry,
+      std::min(get_receive_timeout(), is_exit_requested ? kExitIdleTimeout : Duration::max()));
+  if (is_exit_requested) {
+    // A new screener first serves the input for which the guard has started it.
+    const bool is_idle = entry.revents == 0 && !has_work() && has_received_input_;
+    if (is_idle || get_current_time() >= exit_deadline_) return false;
+  } else if (entry.revents != 0 && agent_channel_ >= 0 && wait_until_readable(agent_channel_, {})) {
+    exit_deadline_ = get_current_time() + kMaxExitDelay;
+    return true;
+  }
   if (entry.revents == 0) return true;
+  has_received_input_ = true;
   std::array<char, std::size_t{256} << 10> buffer;
   const std::size_t length = receive_some(channel_, buffer).value_or(0);
   input_.append(buffer.data(), length);

@@ -17,6 +17,14 @@ class Screener {
   Screener(ReplicaPool& pool, const ScreenerSettings& settings, int guard_channel)
       : pool_(pool), settings_(settings), channel_(guard_channel) {}
 
+  // Once agent_channel is readable, serve_requests returns as soon as the screener is idle, or
+  // after a short time of further work. wait_descriptor must be readable whenever either channel
+  // is.
+  void watch_exit_request(int agent_channel, int wait_descriptor) {
+    agent_channel_ = agent_channel;
+    wait_descriptor_ = wait_descriptor;
+  }
+
   // Returns when the guard closes the channel. Fails if a replica cannot start.
   [[nodiscard]] Result<> serve_requests();
   // One iteration of that. Returns false once the channel is unusable.
@@ -50,6 +58,10 @@ class Screener {
   ReplicaPool& pool_;
   const ScreenerSettings& settings_;
   int channel_;
+  int agent_channel_ = -1;
+  int wait_descriptor_ = channel_;
+  TimePoint exit_deadline_ = TimePoint::max();
+  bool has_received_input_ = false;
   Bytes input_;
   ScreenerContext context_;
   std::unordered_map<std::uint64_t, ScreenedSession> sessions_;

@@ -21,13 +21,14 @@ inline constexpr int kScreenerGuardDescriptor = 4;
 [[nodiscard]] bool supports_standby_screener();
 
 // Starts and owns the tocsin-screener processes of one service. A screener exits when the guard
-// closes its channel, and destruction kills them all. Not thread-safe.
+// closes its channel, and destruction kills them all. It starts once the host's ReplicaBudget has
+// memory for it, and yields that memory to other work when the budget asks. Not thread-safe.
 class ScreenerLauncher {
  public:
   // Bounds what a faulty guard can start.
   static constexpr std::size_t kMaxScreenerCount = 16;
 
-  explicit ScreenerLauncher(asio::io_context& io_context);
+  ScreenerLauncher(asio::io_context& io_context, std::string service);
   ScreenerLauncher(const ScreenerLauncher&) = delete;
   ScreenerLauncher& operator=(const ScreenerLauncher&) = delete;
   ~ScreenerLauncher();
@@ -47,11 +48,16 @@ class ScreenerLauncher {
  private:
   struct Process;
 
-  [[nodiscard]] Result<FileDescriptor> spawn_process(const OpaqueReplicaSpec& spec,
-                                                     const screening_wire::Setup& setup);
+  using ProcessList = std::list<std::unique_ptr<Process>>;
+
+  [[nodiscard]] Result<FileDescriptor> request_process(const OpaqueReplicaSpec& spec,
+                                                       const screening_wire::Setup& setup);
+  void handle_reservation_change(ProcessList::iterator entry);
+  [[nodiscard]] Result<> spawn_process(ProcessList::iterator entry);
 
   asio::io_context& io_context_;
-  std::list<std::unique_ptr<Process>> processes_;
+  std::string service_;
+  ProcessList processes_;
   std::string last_error_;
 };
 

@@ -5,6 +5,18 @@
 
 namespace tocsin {
 
+CpuPriority get_job_priority(const Job& job) {
+  const bool is_first_attempt = job.request.budget_level() == 0;
+  if (job.is_filter_pending ||
+      (job.kind == JobKind::Check && (is_first_attempt || job.has_many_senders)))
+    return CpuPriority::Urgent;
+  if (job.kind == JobKind::Analysis)
+    return is_first_attempt ? CpuPriority::Urgent : CpuPriority::Normal;
+  // A lower priority may be why an earlier attempt timed out.
+  return job.kind == JobKind::Test || job.has_failed_before ? CpuPriority::Normal
+                                                            : CpuPriority::Background;
+}
+
 JobQueue::JobClass JobQueue::classify_job(const Job& job) {
   const std::uint32_t level = job.request.budget_level();
   switch (job.kind) {

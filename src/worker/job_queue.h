@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 
+#include "resources/system_resources.h"
 #include "worker/protocol.h"
 
 namespace tocsin {
@@ -17,12 +18,17 @@ struct Job {
   std::function<void(WorkerReport)> on_report;
   bool is_retried_by_caller = false;  // Then the pool retries only after the loss of a worker.
   bool has_many_senders = false;      // As in CheckAttempt.
+  bool has_failed_before = false;     // For another reason than its replay budget.
   TimePoint queue_time;
   Duration busy_duration{};  // Summed over attempts.
   std::size_t failure_count = 0;
   std::size_t worker_loss_count = 0;
   bool is_filter_pending = false;
 };
+
+// The priority that the job deserves; the host's quota may allow less. Urgent are the first
+// attempts that lead to a filter, and the retries that many peers have asked for.
+[[nodiscard]] CpuPriority get_job_priority(const Job& job);
 
 // Decides which waiting job starts next. No I/O; not thread-safe. Jobs are divided into classes,
 // each a FIFO queue of at most kMaxJobsPerClass jobs. In order of decreasing priority:

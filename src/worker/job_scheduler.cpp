@@ -17,6 +17,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t kMaxRetryCount = 2;
+// A proof and the trial of its filter use up to three replicas, unless one can be restored.
+constexpr std::size_t kMaxSpareCount = 2;
 constexpr Duration kMinSpawnBackoff = 50ms;
 constexpr Duration kMaxSpawnBackoff = 30s;
 // A backlog of this many screening jobs starts another worker without waiting for scale_up_delay.
@@ -32,12 +34,9 @@ bool prepare_retry(Job& job, bool has_exceeded_budget, bool is_worker_lost) {
   worker_protocol::Job& request = job.request;
   if (has_exceeded_budget && request.budget_level() + 1 < kReplayBudgets.size()) {
     request.set_budget_level(request.budget_level() + 1);
-    // A hostile peer can make a check hang, and nothing waits for a background job.
-    request.set_use_low_priority(job.kind == JobKind::Check || job.kind >= JobKind::Shadow);
     return true;
   }
-  // On a busy host, low priority may be why the attempt timed out.
-  request.set_use_low_priority(false);
+  job.has_failed_before = true;
   // An input that repeatedly breaks the tracer gets its last attempt without it.
   if (is_worker_lost && ++job.worker_loss_count == kMaxRetryCount) request.set_use_tracing(false);
   return job.failure_count++ < kMaxRetryCount;
@@ -47,10 +46,14 @@ bool prepare_retry(Job& job, bool has_exceeded_budget, bool is_worker_lost) {
 
 JobScheduler::JobScheduler(asio::io_context& io_context, WorkerPoolOptions options)
     : io_context_(io_context),
+      resources_(HostResources::get(io_context)),
       options_(std::move(options)),
       queue_(options_.max_worker_count),
       workers_(options_.max_worker_count),
-      timer_(io_context) {}
+      timer_(io_context) {
+  resources_.reset_replica_size(options_.service,
+                                options_.replica_spec.settings.limits.max_memory_bytes);
+}
 
 void JobScheduler::submit_job(Job job) {
   job.request.set_use_tracing(options_.use_tracing);
@@ -86,9 +89,13 @@ void JobScheduler::run_schedule() {
   for (std::size_t index = 0; index < workers_.size(); ++index) {
     if (workers_[index].is_ready && !workers_[index].job) assign_job(index);
   }
-  const TimePoint spawn_time = spawn_needed_worker(current_time);
-  const TimePoint wake_time =
-      std::min({slow_check_time, spawn_time, retire_idle_workers(current_time)});
+  TimePoint wake_time = std::min(
+      {slow_check_time, retire_idle_workers(current_time), reserve_needed_worker(current_time)});
+  for (std::size_t index = 0; index < workers_.size(); ++index) {
+    if (workers_[index].reservation) update_purpose(index);
+    if (workers_[index].is_ready)
+      wake_time = std::min(wake_time, update_priority(index, current_time));
+  }
   if (wake_time >= wake_time_) return;
   wake_time_ = wake_time;
   timer_.expires_after(wake_time - current_time);
@@ -113,16 +120,18 @@ void JobScheduler::assign_job(std::size_t worker_index) {
   worker.process->send_request(request.SerializeAsString());
 }
 
-TimePoint JobScheduler::spawn_needed_worker(TimePoint current_time) {
-  const auto is_starting = [](const Worker& worker) { return worker.process && !worker.is_ready; };
+TimePoint JobScheduler::reserve_needed_worker(TimePoint current_time) {
+  const auto is_starting = [&](const Worker& worker) {
+    return !worker.is_ready &&
+           (worker.process || (worker.reservation && &worker != workers_.data()));
+  };
   const auto unused =
-      std::ranges::find_if(workers_, [](const Worker& worker) { return !worker.process; });
-  if (unused == workers_.end() || std::ranges::any_of(workers_, is_starting))
-    return TimePoint::max();
+      std::ranges::find_if(workers_, [](const Worker& worker) { return !worker.reservation; });
+  if (unused == workers_.end()) return TimePoint::max();
   TimePoint spawn_time = next_spawn_time_;
   if (unused != workers_.begin()) {
     const Job* job = queue_.find_next_job(false);
-    if (job == nullptr) return TimePoint::max();
+    if (job == nullptr || std::ranges::any_of(workers_, is_starting)) return TimePoint::max();
     const bool is_urgent =
         job->request.budget_level() > 0 ||
         (job->kind == JobKind::Screening && queue_.count_waiting_jobs() >= kScreeningBacklogCount);
@@ -135,12 +144,98 @@ TimePoint JobScheduler::spawn_needed_worker(TimePoint current_time) {
     }
   }
   if (spawn_time > current_time) return spawn_time;
-  spawn_worker(unused - workers_.begin());
-  return unused->process ? TimePoint::max() : next_spawn_time_;
+  reserve_worker(unused - workers_.begin());
+  // The primary may get no memory, and a waiting job may need another worker.
+  return unused == workers_.begin() ? current_time : TimePoint::max();
+}
+
+void JobScheduler::reserve_worker(std::size_t worker_index) {
+  Worker& worker = workers_[worker_index];
+  worker.reservation =
+      resources_.reserve_replica(options_.service, ReplicaPurpose::Idle, [this, worker_index] {
+        handle_reservation_change(worker_index);
+        run_schedule();
+      });
+  worker.reservation->max_spare_count = worker_index == 0 ? kMaxSpareCount : 0;
+}
+
+// A further worker that would only take jobs from the primary displaces no replica.
+void JobScheduler::update_purpose(std::size_t worker_index) {
+  Worker& worker = workers_[worker_index];
+  const Job* job = worker.job ? &*worker.job : nullptr;
+  if (!worker.is_ready) {
+    job = queue_.find_next_job(worker_index == 0);
+    if (job == nullptr && worker_index > 0 && !worker.process) return worker.reservation.reset();
+    if (job != nullptr && worker_index > 0 && job->request.budget_level() == 0) job = nullptr;
+  }
+  ReplicaPurpose purpose = ReplicaPurpose::Idle;
+  if (job != nullptr) {
+    purpose = get_job_priority(*job) == CpuPriority::Urgent ? ReplicaPurpose::UrgentJob
+                                                            : ReplicaPurpose::Job;
+  }
+  if (std::exchange(worker.reservation->purpose, purpose) < purpose && !worker.process)
+    resources_.schedule_rebalance();
+}
+
+TimePoint JobScheduler::update_priority(std::size_t worker_index, TimePoint current_time) {
+  Worker& worker = workers_[worker_index];
+  const bool is_primary = worker_index == 0;
+  CpuPriority priority = is_primary ? CpuPriority::Normal : CpuPriority::Background;
+  if (worker.job) priority = get_job_priority(*worker.job);
+  // The primary's job inherits the priority of one that waits for it.
+  if (const Job* next_job = queue_.find_next_job(true); next_job != nullptr && is_primary)
+    priority = std::min(priority, get_job_priority(*next_job));
+  if (is_primary && !resources_.can_raise_priority()) priority = CpuPriority::Normal;
+
+  if (priority != CpuPriority::Urgent && worker.slice_end_time > current_time)
+    resources_.return_urgent_time(std::exchange(worker.slice_end_time, {}) - current_time);
+  if (priority == CpuPriority::Urgent && worker.slice_end_time <= current_time) {
+    if (resources_.try_take_urgent_slice()) {
+      worker.slice_end_time = current_time + HostResources::kUrgentSlice;
+    } else {
+      priority = CpuPriority::Normal;
+    }
+  }
+  // Without the privilege to undo it, a priority is lowered only for a job.
+  const bool is_postponed = !worker.job && !resources_.can_raise_priority();
+  if (!is_postponed && std::exchange(worker.priority, priority) != priority)
+    set_helper_priority(worker.process->get_process_id(), priority);
+  return priority == CpuPriority::Urgent ? worker.slice_end_time : TimePoint::max();
+}
+
+void JobScheduler::handle_reservation_change(std::size_t worker_index) {
+  using State = ReplicaReservation::State;
+  Worker& worker = workers_[worker_index];
+  const ReplicaReservation& reservation = *worker.reservation;
+  if (reservation.state == State::Denied)
+    return fail_waiting_jobs(worker_index, resources_.describe_denial(reservation));
+  // Memory has become available, so a job can displace other replicas again.
+  if (reservation.state == State::Waiting && worker_index == 0 && status_.is_ready)
+    status_.error.clear();
+  if (reservation.state == State::Revoked) {
+    if (std::optional<Job> job = std::exchange(worker, {}).job) {
+      queue_.finish_job(*job);
+      enqueue_job(std::move(*job));
+    }
+  } else if (reservation.state == State::Granted && !worker.process) {
+    spawn_worker(worker_index);
+  } else if (std::exchange(worker.spare_count, reservation.spare_count) !=
+             reservation.spare_count) {
+    worker.process->send_spare_count(worker.spare_count);
+  }
 }
 
 void JobScheduler::spawn_worker(std::size_t worker_index) {
-  auto process = WorkerProcess::spawn(io_context_, options_, worker_index == 0,
+  Worker& worker = workers_[worker_index];
+  const Job* job = queue_.find_next_job(false);
+  if (worker_index > 0 && job != nullptr && get_job_priority(*job) == CpuPriority::Background)
+    worker.priority = CpuPriority::Background;
+  worker.spare_count = worker.reservation->spare_count;
+  worker_protocol::Setup setup;
+  setup.set_is_primary(worker_index == 0);
+  setup.set_spare_count(worker.spare_count);
+  setup.set_is_background(worker.priority == CpuPriority::Background);
+  auto process = WorkerProcess::spawn(io_context_, options_, std::move(setup),
                                       {[this, worker_index](ByteView payload) {
                                          handle_message(worker_index, payload);
                                          run_schedule();
@@ -151,7 +246,8 @@ void JobScheduler::spawn_worker(std::size_t worker_index) {
                                          run_schedule();
                                        }});
   if (process) {
-    workers_[worker_index].process = std::move(*process);
+    worker.process = std::move(*process);
+    worker.reservation->process_id = worker.process->get_process_id();
   } else {
     handle_worker_loss(worker_index, process.error().message);
   }
@@ -189,8 +285,10 @@ void JobScheduler::handle_message(std::size_t worker_index, ByteView payload) {
     worker.process->cancel_timeout();
     worker.last_activity_time = get_current_time();
     if (worker_index == 0) {
+      status_.is_ready = true;
       status_.error.clear();
       replica_error_.clear();
+      resources_.set_replica_size(options_.service, report->replica_bytes);
     }
   }
 }
@@ -219,6 +317,7 @@ void JobScheduler::handle_worker_loss(std::size_t worker_index, const std::strin
   ++status_.worker_failure_count;
   if (reason != status_.error)
     spdlog::warn("service={} worker_index={}: {}", options_.service, worker_index, reason);
+  if (worker_index == 0) status_.is_ready = false;
   Worker worker = std::exchange(workers_[worker_index], {});
   if (worker.job) {
     finish_attempt(worker, make_inconclusive_report(reason), /*is_worker_lost=*/true);
@@ -227,7 +326,11 @@ void JobScheduler::handle_worker_loss(std::size_t worker_index, const std::strin
   spawn_backoff_ = std::clamp(2 * spawn_backoff_, kMinSpawnBackoff, kMaxSpawnBackoff);
   next_spawn_time_ = get_current_time() + spawn_backoff_;
   if (worker.is_ready || spawn_backoff_ < kMinSpawnBackoff * (1 << kMaxRetryCount)) return;
-  // Workers keep failing to start, so the jobs that need a new one cannot run.
+  fail_waiting_jobs(worker_index, reason);
+}
+
+// No worker can start, so the jobs that need a new one cannot run.
+void JobScheduler::fail_waiting_jobs(std::size_t worker_index, const std::string& reason) {
   if (worker_index == 0) status_.error = reason;
   for (Job& job : queue_.remove_waiting_jobs()) {
     if (worker_index == 0 || job.request.budget_level() > 0) {
@@ -242,6 +345,15 @@ void JobScheduler::finish_attempt(Worker& worker, WorkerReport report, bool is_w
   Job job = *std::exchange(worker.job, std::nullopt);
   queue_.finish_job(job);
   job.busy_duration += get_current_time() - worker.last_activity_time;
+  const bool has_next_budget =
+      report.has_exceeded_budget && job.request.budget_level() + 1 < kReplayBudgets.size();
+  if (report.result.check.verdict == Verdict::Inconclusive && job.kind <= JobKind::Analysis &&
+      !has_next_budget) {
+    resources_.report_failed_check(report.has_exceeded_budget ? Shortage::Cpu : Shortage::Memory,
+                                   options_.service);
+    if (const std::string shortage = resources_.get_status().shortage; !shortage.empty())
+      report.result.check.description += "; " + shortage;
+  }
   if (report.result.check.verdict == Verdict::Inconclusive && !job.is_filter_pending &&
       prepare_retry(job, report.has_exceeded_budget, is_worker_lost)) {
     enqueue_job(std::move(job));
@@ -283,7 +395,6 @@ bool JobScheduler::is_known_bug(const Bug& bug) const {
 WorkerPoolStatus JobScheduler::get_status() const {
   WorkerPoolStatus status = status_;
   if (status.error.empty()) status.error = replica_error_;
-  status.is_ready = workers_.front().is_ready;
   status.worker_count = std::ranges::count_if(
       workers_, [](const Worker& worker) { return worker.process != nullptr; });
   status.queued_job_count = queue_.count_waiting_jobs();

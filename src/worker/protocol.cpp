@@ -179,6 +179,7 @@ Result<WorkerReport> decode_worker_report(ByteView payload, const worker_protoco
   }
   report.native_run_count = message.native_run_count();
   report.traced_run_count = message.traced_run_count();
+  report.replica_bytes = message.replica_bytes();
   if (report.is_filter_pending != ((job.check().needs_filter() || job.has_analysis()) &&
                                    report.result.check.verdict == Verdict::Verified)) {
     return make_error("is_filter_pending={} contradicts the verdict", report.is_filter_pending);

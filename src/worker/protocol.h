@@ -30,6 +30,7 @@ struct WorkerReport {
   std::vector<std::string> absent_paths;  // Arbitrary bytes without a null byte.
   std::uint32_t native_run_count = 0;
   std::uint32_t traced_run_count = 0;
+  std::uint64_t replica_bytes = 0;
 
   SessionResult result;  // result.check.verdict is Inconclusive if the attempt was, for any job.
   std::optional<Filter> filter;

@@ -51,8 +51,7 @@ void WorkerPool::check_alert(const Alert& alert, ClaimMatching matching, CheckHa
     const std::size_t index = attempt->index;
     job.has_many_senders = attempt->has_many_senders;
     job.request.set_budget_level(std::min(index, kReplayBudgets.size() - 1));
-    job.request.set_use_low_priority(!job.has_many_senders && index > 0 &&
-                                     index < kReplayBudgets.size());
+    job.has_failed_before = index >= kReplayBudgets.size();
   }
   worker_protocol::CheckRequest& request = *job.request.mutable_check();
   request.set_alert(encode_alert(alert));

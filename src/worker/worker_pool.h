@@ -53,7 +53,7 @@ struct JobCounters {
 };
 
 struct WorkerPoolStatus {
-  bool is_ready = false;  // A worker has started a replica.
+  bool is_ready = false;  // The primary worker has started a replica.
   std::string error;      // Why the service cannot be verified; empty if it can.
   // Why the last trace failed; empty if it did not.
   std::string tracing_error;
@@ -78,6 +78,9 @@ struct CheckHandlers {
 // and never after destruction; a handler may destroy the pool. Invariants:
 // - Every job completes: an inconclusive attempt, or the loss of its worker, is retried twice.
 // - Jobs start as JobQueue specifies. A job that finds its queue full completes as Inconclusive.
+// - Each worker has a share of the host's ReplicaBudget. While the budget denies the service a
+// replica,
+//   jobs complete as Inconclusive and the status has an error.
 // - Worker output is untrusted: a worker that sends an invalid message is replaced.
 class WorkerPool {
  public:

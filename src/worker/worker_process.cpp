@@ -9,7 +9,7 @@
 namespace tocsin {
 
 Result<std::unique_ptr<WorkerProcess>> WorkerProcess::spawn(
-    asio::io_context& io_context, const WorkerPoolOptions& options, bool is_primary,
+    asio::io_context& io_context, const WorkerPoolOptions& options, worker_protocol::Setup setup,
     const MessageChannel::Handlers& handlers) {
   TOCSIN_ASSIGN_OR_RETURN(sockets, create_socket_pair());
   TOCSIN_RETURN_IF_ERROR(options.replica_spec.send_to_worker(sockets.first.get()));
@@ -26,10 +26,8 @@ Result<std::unique_ptr<WorkerProcess>> WorkerProcess::spawn(
   for (const Bytes& message : options.replica_spec.encode_remaining_messages())
     worker->channel_.send_message(message);
 
-  worker_protocol::Setup setup;
   setup.set_version(kWorkerProtocolVersion);
   setup.set_service(options.service);
-  setup.set_is_primary(is_primary);
   setup.set_minimisation_nanoseconds(options.minimisation_timeout.count());
   for (const std::string& program : options.call_policy.allowed_programs) {
     setup.add_allowed_programs(program);
@@ -48,6 +46,14 @@ WorkerProcess::WorkerProcess(asio::io_context& io_context, std::unique_ptr<Child
       timer_(io_context) {}
 
 WorkerProcess::~WorkerProcess() = default;
+
+int WorkerProcess::get_process_id() const { return process_->get_pid(); }
+
+void WorkerProcess::send_spare_count(std::size_t spare_count) {
+  worker_protocol::Job message;
+  message.set_spare_count(spare_count);
+  channel_.send_message(message.SerializeAsString());
+}
 
 void WorkerProcess::send_request(ByteView payload) {
   channel_.send_message(payload);

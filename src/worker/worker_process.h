@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "platform/message_channel.h"
+#include "worker/worker.pb.h"
 #include "worker/worker_pool.h"
 
 namespace tocsin {
@@ -14,9 +15,9 @@ class ChildProcess;
 // The agent's end of one tocsin-worker. Destruction kills the process; a handler may do that.
 class WorkerProcess {
  public:
-  // Sends the spec and the Setup. handlers.on_close also reports a timeout.
+  // Sends the spec, and `setup` completed from `options`. handlers.on_close also reports a timeout.
   [[nodiscard]] static Result<std::unique_ptr<WorkerProcess>> spawn(
-      asio::io_context& io_context, const WorkerPoolOptions& options, bool is_primary,
+      asio::io_context& io_context, const WorkerPoolOptions& options, worker_protocol::Setup setup,
       const MessageChannel::Handlers& handlers);
 
   WorkerProcess(asio::io_context& io_context, std::unique_ptr<ChildProcess> process,
@@ -26,6 +27,8 @@ class WorkerProcess {
   // Starts the timeout, which runs until cancel_timeout.
   void send_request(ByteView payload);
   void cancel_timeout() { timeout_token_.reset(); }
+  void send_spare_count(std::size_t spare_count);
+  [[nodiscard]] int get_process_id() const;
 
  private:
   std::unique_ptr<ChildProcess> process_;

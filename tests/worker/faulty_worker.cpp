@@ -9,13 +9,20 @@
 namespace tocsin {
 namespace {
 
+Result<worker_protocol::Job> receive_job() {
+  worker_protocol::Job job;
+  do {
+    TOCSIN_ASSIGN_OR_RETURN(payload, receive_message(kChannelDescriptor));
+    job.ParseFromString(payload);
+  } while (job.has_spare_count());
+  return job;
+}
+
 Result<> run_worker(std::string_view fault) {
   TOCSIN_RETURN_IF_ERROR(receive_replica_spec(kChannelDescriptor));
   TOCSIN_RETURN_IF_ERROR(receive_message(kChannelDescriptor));
   TOCSIN_RETURN_IF_ERROR(send_message(kChannelDescriptor, ""));
-  TOCSIN_ASSIGN_OR_RETURN(payload, receive_message(kChannelDescriptor));
-  worker_protocol::Job job;
-  job.ParseFromString(payload);
+  TOCSIN_ASSIGN_OR_RETURN(job, receive_job());
   if (fault == "none") TOCSIN_RETURN_IF_ERROR(send_message(kChannelDescriptor, ""));
   if (fault == "none" || fault == "hang") std::this_thread::sleep_for(std::chrono::hours(1));
   if (fault == "exit" || (fault == "exit-while-tracing" && job.use_tracing())) return {};
@@ -25,8 +32,7 @@ Result<> run_worker(std::string_view fault) {
     report.set_native_run_count(1);
     report.set_error("no replica");
     report.set_replica_error("no replica");
-    while (send_message(kChannelDescriptor, report.SerializeAsString()) &&
-           receive_message(kChannelDescriptor)) {
+    while (send_message(kChannelDescriptor, report.SerializeAsString()) && receive_job()) {
     }
     return {};
   }

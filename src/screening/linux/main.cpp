@@ -1,7 +1,9 @@
 // tocsin-screener: confines itself, then runs the guard's input in a long-lived replica.
+#include <sys/epoll.h>
 #include <sys/prctl.h>
 
 #include "platform/child_process.h"
+#include "resources/system_resources.h"
 #include "screening/linux/replica_allocator.h"
 #include "screening/screener.h"
 #include "screening/screener_launcher.h"
@@ -12,8 +14,21 @@ namespace {
 // The kernel's limit covers a process's whole life, so the screener enforces one for each round.
 constexpr Duration kLifetimeCpuLimit = std::chrono::hours(24);
 
+// The result is readable whenever one of the channels is.
+Result<FileDescriptor> combine_channels() {
+  FileDescriptor descriptor(epoll_create1(EPOLL_CLOEXEC));
+  for (const int channel : {kChannelDescriptor, kScreenerGuardDescriptor}) {
+    epoll_event event{.events = EPOLLIN};
+    if (epoll_ctl(descriptor.get(), EPOLL_CTL_ADD, channel, &event) != 0)
+      return make_system_error("cannot watch descriptor={}", channel);
+  }
+  return descriptor;
+}
+
 Result<> run_screener() {
   raise_descriptor_limit();
+  maximize_oom_score();
+  set_thread_priority(CpuPriority::Background);
   TOCSIN_ASSIGN_OR_RETURN(spec, receive_replica_spec(kChannelDescriptor));
   TOCSIN_ASSIGN_OR_RETURN(settings,
                           receive_screener_settings(kChannelDescriptor, spec.settings.limits));
@@ -30,7 +45,10 @@ Result<> run_screener() {
   }
   // The default of 50 us would double the wait for input that has no reply.
   prctl(PR_SET_TIMERSLACK, 1000);
-  return Screener(*pool, settings, kScreenerGuardDescriptor).serve_requests();
+  TOCSIN_ASSIGN_OR_RETURN(wait_descriptor, combine_channels());
+  Screener screener(*pool, settings, kScreenerGuardDescriptor);
+  screener.watch_exit_request(kChannelDescriptor, wait_descriptor.get());
+  return screener.serve_requests();
 }
 
 }  // namespace

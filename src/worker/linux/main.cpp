@@ -1,5 +1,6 @@
 // tocsin-worker: confines itself, then runs the agent's sandbox jobs for one build of one service.
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include "platform/child_process.h"
 #include "platform/clock.h"
@@ -7,6 +8,7 @@
 #include "platform/message_framing.h"
 #include "platform/random.h"
 #include "platform/system_load.h"
+#include "resources/system_resources.h"
 #include "verifier/linux/replica_backend.h"
 #include "worker/job_runner.h"
 #include "worker/worker_channel.h"
@@ -46,6 +48,7 @@ void serve_jobs(ReplicaPool& replicas, const worker_protocol::Setup& setup) {
   if (const Result<> status = setup.is_primary() ? backend.warm_up() : Result<>(); !status) {
     setup_report.set_error(status.error().message);
   }
+  if (setup.is_primary()) setup_report.set_replica_bytes(read_helper_memory(getpid()));
   // After a failure the next job starts a replica itself, and reports the error if it persists.
   auto replenish_pool = [&, is_prepared = !setup.is_primary()](int interrupt_descriptor) mutable {
     if (!replicas.replenish(interrupt_descriptor) || is_prepared ||
@@ -85,16 +88,19 @@ void serve_jobs(ReplicaPool& replicas, const worker_protocol::Setup& setup) {
     }
     const Result<Bytes> payload = receive_message(kChannelDescriptor);
     if (!payload || !job.ParseFromString(*payload)) return;
-    runner.run_job(job);
+    job.has_spare_count() ? replicas.set_warm_count(1 + job.spare_count()) : runner.run_job(job);
   }
 }
 
 Result<> run_worker() {
   raise_descriptor_limit();
+  maximize_oom_score();
   TOCSIN_ASSIGN_OR_RETURN(spec, receive_replica_spec(kChannelDescriptor));
   TOCSIN_ASSIGN_OR_RETURN(setup, receive_worker_setup(kChannelDescriptor));
-  ReplicaPoolOptions options{.has_spare = setup.is_primary(), .confine_caller = true};
-  if (!setup.is_primary()) options.warm_count = 1;
+  if (setup.is_background()) set_thread_priority(CpuPriority::Background);
+  const ReplicaPoolOptions options{.warm_count = 1 + setup.spare_count(),
+                                   .has_spare = setup.is_primary(),
+                                   .confine_caller = true};
   TOCSIN_ASSIGN_OR_RETURN(replicas, ReplicaPool::create(std::move(spec), options));
   serve_jobs(*replicas, setup);
   return {};

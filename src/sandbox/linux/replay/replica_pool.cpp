@@ -68,7 +68,8 @@ class SandboxPool final : public ReplicaPool {
     while (interrupt.revents == 0) {
       TOCSIN_RETURN_IF_ERROR(advance_sandboxes(warm_count_, interrupt_descriptor));
       if (get_warm_count() >= warm_count_ && count_sandboxes(State::Stopping) == 0) {
-        const std::size_t checkpoint_count = has_spare_ && has_restored_replica() ? 2 : 1;
+        const std::size_t checkpoint_count =
+            std::min<std::size_t>(has_spare_ && has_restored_replica() ? 2 : 1, warm_count_);
         for (std::size_t count = count_sandboxes(State::Restored);
              checkpoint_request_count_ > 0 && count < checkpoint_count; ++count) {
           TOCSIN_RETURN_IF_ERROR(make_checkpoint());
@@ -78,6 +79,11 @@ class SandboxPool final : public ReplicaPool {
       wait_for_activity(interrupt);
     }
     return {};
+  }
+
+  void set_warm_count(std::size_t warm_count) override {
+    warm_count_ = warm_count;
+    if (sandboxes_.size() > warm_count) sandboxes_.resize(warm_count);
   }
 
   [[nodiscard]] std::size_t get_warm_count() const override {

@@ -48,6 +48,9 @@ class ReplicaPool {
   [[nodiscard]] virtual Result<> replenish(int interrupt_descriptor) = 0;
   [[nodiscard]] Result<> replenish() { return replenish(-1); }
 
+  // Kills the replicas beyond the new count. None may be in use.
+  virtual void set_warm_count(std::size_t warm_count) = 0;
+
   // Includes the replica that is or can be restored.
   [[nodiscard]] virtual std::size_t get_warm_count() const = 0;
   // Whether any run has been undone.

@@ -1,0 +1,1 @@
+tocsin_add_library(resources DEPENDS tocsin_platform)

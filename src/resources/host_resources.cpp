@@ -1,0 +1,147 @@
+#include "resources/host_resources.h"
+
+#include <fmt/core.h>
+
+#include "platform/clock.h"
+#include "platform/system_load.h"
+
+namespace tocsin {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kIdlePollInterval = 1s;
+constexpr Duration kShortagePollInterval = 250ms;
+constexpr Duration kWaitPollInterval = 10ms;
+// After the kernel has killed a replica, the retries get the memory of those without work.
+constexpr Duration kSuspensionDuration = 5s;
+// A deferred alert is checked again within this time, and a failure then renews the shortage.
+constexpr Duration kShortageLifetime = 5min;
+
+std::int64_t count_tokens(Duration duration) { return duration / 1ms; }
+
+}  // namespace
+
+HostResources::HostResources(asio::io_context& io_context)
+    : service(io_context), timer_(io_context) {}
+
+std::shared_ptr<ReplicaReservation> HostResources::reserve_replica(
+    const std::string& service, ReplicaPurpose purpose, std::function<void()> on_change) {
+  if (!replica_sizes_.contains(service)) reset_replica_size(service, 0);
+  auto reservation = std::make_shared<ReplicaReservation>(ReplicaReservation{
+      .size = replica_sizes_.at(service), .purpose = purpose, .on_change = std::move(on_change)});
+  budget_.add_reservation(reservation);
+  schedule_rebalance();
+  return reservation;
+}
+
+void HostResources::reset_replica_size(const std::string& service, std::uint64_t max_bytes) {
+  std::shared_ptr<ReplicaSize>& size = replica_sizes_[service];
+  if (!size) size = std::make_shared<ReplicaSize>();
+  *size = {max_bytes};
+}
+
+void HostResources::set_replica_size(const std::string& service, std::uint64_t measured_bytes) {
+  replica_sizes_.at(service)->measured_bytes = measured_bytes;
+  schedule_rebalance();
+}
+
+std::string HostResources::describe_denial(const ReplicaReservation& reservation) const {
+  return fmt::format("available_mebibytes={} is too little memory for a replica of mebibytes={}",
+                     available_bytes_ >> 20, reservation.size->measured_bytes.value_or(0) >> 20);
+}
+
+void HostResources::schedule_rebalance(Duration delay) {
+  const TimePoint poll_time = get_current_time() + delay;
+  if (poll_time >= poll_time_) return;
+  poll_time_ = poll_time;
+  timer_.expires_after(delay);
+  timer_.async_wait([this](std::error_code error) {
+    if (!error) poll_resources();
+  });
+}
+
+void HostResources::poll_resources() {
+  poll_time_ = TimePoint::max();
+  const TimePoint current_time = get_current_time();
+  enforce_own_quota(current_time);
+  available_bytes_ = read_available_memory();
+  // A handler may destroy any reservation.
+  std::vector<std::weak_ptr<ReplicaReservation>> changed_reservations;
+  for (const auto& reservation : budget_.rebalance(available_bytes_, current_time))
+    changed_reservations.push_back(reservation);
+  for (const auto& entry : changed_reservations) {
+    if (entry.expired()) continue;
+    const auto handler = entry.lock()->on_change;
+    handler();
+  }
+  review_shortages(current_time);
+  if (budget_.has_waiting_work()) schedule_rebalance(kWaitPollInterval);
+  if (!shortage_expiry_times_.empty()) schedule_rebalance(kShortagePollInterval);
+  if (can_raise_priority_ || !budget_.list_reservations().empty())
+    schedule_rebalance(kIdlePollInterval);
+}
+
+void HostResources::raise_own_priority() {
+  can_raise_priority_ = set_process_priority(CpuPriority::Lease);
+  if (can_raise_priority_) own_priority_ = CpuPriority::Lease;
+  own_cpu_time_ = read_own_cpu_time();
+  schedule_rebalance();
+}
+
+// Peers decide how much the agent computes. Time at Normal priority is not charged.
+void HostResources::enforce_own_quota(TimePoint current_time) {
+  if (!can_raise_priority_) return;
+  const std::int64_t token_count = count_tokens(read_own_cpu_time() - own_cpu_time_);
+  own_cpu_time_ += token_count * 1ms;
+  if (own_priority_ == CpuPriority::Lease) own_quota_.take_tokens(current_time, token_count);
+  const CpuPriority priority =
+      own_quota_.get_available_time(count_tokens(kUrgentSlice)) <= current_time
+          ? CpuPriority::Lease
+          : CpuPriority::Normal;
+  if (std::exchange(own_priority_, priority) != priority) set_process_priority(priority);
+}
+
+bool HostResources::try_take_urgent_slice() {
+  return can_raise_priority_ &&
+         helper_quota_.try_take_tokens(get_current_time(), count_tokens(kUrgentSlice));
+}
+
+void HostResources::return_urgent_time(Duration unused_duration) {
+  helper_quota_.take_tokens(get_current_time(), -count_tokens(unused_duration));
+}
+
+void HostResources::report_failed_check(Shortage suspected_shortage, const std::string& service) {
+  if (suspected_shortage == Shortage::Cpu && !is_cpu_saturated()) return;
+  if (suspected_shortage == Shortage::Memory) {
+    // The shortage may have begun or ended since the last poll.
+    const std::uint64_t available_bytes = std::min(available_bytes_, read_available_memory());
+    if (available_bytes > replica_sizes_.at(service)->max_bytes) return;
+    shortage_available_bytes_ = available_bytes;
+    budget_.suspend_unused_replicas(get_current_time() + kSuspensionDuration);
+  }
+  shortage_expiry_times_[suspected_shortage] = get_current_time() + kShortageLifetime;
+  schedule_rebalance();
+}
+
+void HostResources::review_shortages(TimePoint current_time) {
+  std::erase_if(shortage_expiry_times_,
+                [&](const auto& entry) { return entry.second <= current_time; });
+  const std::size_t ended_count = std::erase_if(shortage_expiry_times_, [&](const auto& entry) {
+    if (entry.first == Shortage::Cpu) return !is_cpu_saturated();
+    return available_bytes_ > shortage_available_bytes_ + shortage_available_bytes_ / 8 +
+                                  ReplicaBudget::kMinMarginBytes;
+  });
+  if (ended_count > 0 && on_recovery_) on_recovery_();
+}
+
+ResourceStatus HostResources::get_status() const {
+  ResourceStatus status{available_bytes_, budget_.get_reserved_bytes(), budget_.count_replicas(),
+                        can_raise_priority_};
+  if (shortage_expiry_times_.contains(Shortage::Cpu)) status.shortage = "the CPU is saturated";
+  if (shortage_expiry_times_.contains(Shortage::Memory))
+    status.shortage = fmt::format("available_mebibytes={} is too low", available_bytes_ >> 20);
+  return status;
+}
+
+}  // namespace tocsin

@@ -1,0 +1,62 @@
+#include <sched.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+
+#include "platform/linux/process/procfs.h"
+#include "resources/linux/process_tree.h"
+#include "resources/system_resources.h"
+
+namespace tocsin {
+namespace {
+
+// Against one busy task of the service on the same core, these get 97%, 90%, 50% and 25% of it.
+// Background work must still finish: the attacker chooses whether a true alert needs a retry.
+constexpr std::array kNiceOffsets = {-15, -10, 0, 5};
+
+int get_initial_nice_value() {
+  static const int nice_value = getpriority(PRIO_PROCESS, 0);
+  return nice_value;
+}
+
+int get_nice_value(CpuPriority priority) {
+  return get_initial_nice_value() + kNiceOffsets.at(static_cast<std::size_t>(priority));
+}
+
+bool set_task_priority(int thread_id, CpuPriority priority) {
+  if (priority >= CpuPriority::Normal)
+    return setpriority(PRIO_PROCESS, thread_id, get_nice_value(priority)) == 0;
+  if (get_initial_nice_value() != 0 ||
+      (sched_getscheduler(thread_id) & ~SCHED_RESET_ON_FORK) != SCHED_OTHER)
+    return false;
+  // sched(7): SCHED_RESET_ON_FORK resets a negative nice value to 0 in new tasks.
+  const sched_param parameters{};
+  return sched_setscheduler(thread_id, SCHED_OTHER | SCHED_RESET_ON_FORK, &parameters) == 0 &&
+         setpriority(PRIO_PROCESS, thread_id, get_nice_value(priority)) == 0;
+}
+
+}  // namespace
+
+bool set_thread_priority(CpuPriority priority) { return set_task_priority(0, priority); }
+
+bool set_process_priority(CpuPriority priority) {
+  return std::ranges::count_if(list_thread_ids(getpid()), [&](int thread_id) {
+           return set_task_priority(thread_id, priority);
+         }) > 0;
+}
+
+// The helper, its confined child and each sandbox of that child lead a process group, which no task
+// of a replica can leave.
+void set_helper_priority(int process_id, CpuPriority priority) {
+  const int nice_value = get_nice_value(priority);
+  for (const int owner_id : list_child_ids(process_id)) {
+    setpriority(PRIO_PGRP, owner_id, nice_value);
+    for (const int init_id : list_child_ids(owner_id)) setpriority(PRIO_PGRP, init_id, nice_value);
+  }
+}
+
+Duration read_own_cpu_time() { return read_process_cpu_time(getpid()); }
+
+}  // namespace tocsin

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstdint>
+
+#include "common/time.h"
+#include "platform/files.h"
+
+// The operating system's memory and CPU controls. A helper is a tocsin-worker or a tocsin-screener,
+// identified by the process that the agent has spawned; its replicas belong to it.
+namespace tocsin {
+
+// In decreasing order. Normal is the priority with which the agent was started, and the service's.
+enum class CpuPriority : std::uint8_t { Lease, Urgent, Normal, Background };
+
+// The memory that this process can allocate before the machine, or one of its cgroups, must swap or
+// kill. UINT64_MAX if unknown. /proc and /sys are looked up below root_directory.
+[[nodiscard]] std::uint64_t read_available_memory(const Path& root_directory = "/");
+// The resident memory of a helper and its replicas, without mapped files. 0 if unknown.
+[[nodiscard]] std::uint64_t read_helper_memory(int process_id);
+// Makes the caller and its later children the first victims of the out-of-memory killer.
+void maximize_oom_score();
+
+// Sets the priority of the calling thread. Later threads and children inherit Background, but start
+// at Normal otherwise. Returns false if a priority above Normal needs a privilege that the caller
+// lacks, or if its operator has chosen another nice value or scheduling policy.
+bool set_thread_priority(CpuPriority priority);
+// The same for every existing thread of the calling process.
+bool set_process_priority(CpuPriority priority);
+// Without the privilege for Urgent, a helper's priority can only decrease.
+void set_helper_priority(int process_id, CpuPriority priority);
+// The CPU time of the calling process, without its children.
+[[nodiscard]] Duration read_own_cpu_time();
+
+}  // namespace tocsin

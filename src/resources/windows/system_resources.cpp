@@ -1,0 +1,14 @@
+// Windows has no budget: an unknown amount of memory admits every replica.
+#include "resources/system_resources.h"
+
+namespace tocsin {
+
+std::uint64_t read_available_memory(const Path& /*root_directory*/) { return UINT64_MAX; }
+std::uint64_t read_helper_memory(int /*process_id*/) { return 0; }
+void maximize_oom_score() {}
+bool set_thread_priority(CpuPriority /*priority*/) { return false; }
+bool set_process_priority(CpuPriority /*priority*/) { return false; }
+void set_helper_priority(int /*process_id*/, CpuPriority /*priority*/) {}
+Duration read_own_cpu_time() { return {}; }
+
+}  // namespace tocsin

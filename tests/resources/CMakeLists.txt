@@ -1,0 +1,1 @@
+tocsin_add_tests(resources DEPENDS tocsin_resources)

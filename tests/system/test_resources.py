@@ -1,0 +1,175 @@
+"""Hosts that are short of memory or CPU time."""
+
+import contextlib
+import os
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from harness.cluster import TOY_DIRECTORY, list_descendant_pids, wait_until
+from tests.resources.memory_group import MemoryGroup
+from tests.system.test_host_faults import start_with_wrapper, wait_for_warning
+from tests.system.test_screening import ATTACKER, send_request
+
+CACHE_MEBIBYTES = 96
+AMPLE_MEBIBYTES = 8192
+OVERFLOW = b"B" * 120
+
+
+@pytest.fixture
+def memory():
+    try:
+        group = MemoryGroup()
+    except OSError as error:
+        pytest.skip(str(error))
+    with contextlib.closing(group):
+        yield group
+
+
+def add_service(host, cache_mebibytes=0, hash_mebibytes=0, hash_milliseconds=0, **settings):
+    costs = map(str, (cache_mebibytes, hash_mebibytes, hash_milliseconds))
+    command = [str(TOY_DIRECTORY / "costlyd"), "{port}", *costs]
+    host.add_service(**{"name": "toy", "listen": host.listen, "command": command} | settings)
+
+
+def wait_until_ready(host):
+    host.wait_for_status(
+        lambda status: status["serving"] and all(item["can_verify"] for item in status["services"])
+    )
+
+
+def start_hosts(create_cluster, wrapper, cache_mebibytes=0, **costs):
+    """Return a host that runs under `wrapper`, and an unrestricted one."""
+    host, origin = cluster = create_cluster(2)
+    for member in cluster:
+        add_service(member, cache_mebibytes, **costs)
+    start_with_wrapper(host, *wrapper)
+    origin.start()
+    for member in cluster:
+        wait_until_ready(member)
+    return host, origin
+
+
+def list_helper_pids(host, program_name):
+    """Return the processes of each helper with that name, replicas included."""
+    pid = host.process.pid
+    helper_pids = []
+    for child_pid in map(int, Path(f"/proc/{pid}/task/{pid}/children").read_text().split()):
+        with contextlib.suppress(OSError):
+            if Path(f"/proc/{child_pid}/comm").read_text().strip() == program_name:
+                helper_pids += list_descendant_pids(child_pid)
+    return helper_pids
+
+
+def list_nice_values(pids):
+    values = set()
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            values.add(os.getpriority(os.PRIO_PROCESS, pid))
+    return values
+
+
+def test_whole_job_works_in_twice_the_memory_of_a_replica(create_cluster, memory):
+    memory.set_limit(3 * CACHE_MEBIBYTES)  # For the live service, Tocsin and all replicas.
+    host, origin = start_hosts(create_cluster, memory.get_wrapper(), CACHE_MEBIBYTES)
+    status = send_request(host, b"STATUS")
+    send_request(origin, b"COPY " + OVERFLOW)
+    host.wait_for_filter_count(1)
+    for length in range(130, 133):
+        assert send_request(host, b"COPY " + b"C" * length, ATTACKER) == b""
+        assert send_request(host, b"COPY label") == b"OK\n"
+    assert send_request(host, b"STATUS") == status
+    assert host.read_events("input_blocked")
+    assert memory.get_oom_kill_count() == 0
+
+
+def test_services_share_one_budget(create_cluster, memory):
+    service_count = 3
+    memory.set_limit((service_count + 2) * CACHE_MEBIBYTES)
+    host, origin = cluster = create_cluster(2)
+    for index in range(service_count):
+        for member in cluster:
+            listen = f"127.0.0.1:{cluster.ports.reserve_ports()}"
+            add_service(member, CACHE_MEBIBYTES, name=f"toy-{index}", listen=listen)
+    start_with_wrapper(host, *memory.get_wrapper())
+    origin.start()
+    for member in cluster:
+        wait_until_ready(member)
+    for service in origin.get_status()["services"]:
+        origin.port = int(service["listen"].partition(":")[2])
+        send_request(origin, b"COPY " + OVERFLOW)
+    host.wait_for_filter_count(service_count)
+    assert not host.read_events("service_stopped")
+
+
+def test_replicas_die_before_a_service_that_grows(create_cluster, memory):
+    host, _ = start_hosts(
+        create_cluster, memory.get_wrapper(), cache_mebibytes=CACHE_MEBIBYTES, hash_mebibytes=128
+    )
+    status = send_request(host, b"STATUS")
+    wait_until(lambda: memory.get_anonymous_mebibytes() > 3 * CACHE_MEBIBYTES)
+    memory.set_limit(memory.get_anonymous_mebibytes() + 32)
+    assert send_request(host, b"HASH label") == b"OK\n"
+    assert send_request(host, b"STATUS") == status
+
+
+def test_check_is_repeated_when_memory_returns(create_cluster, memory):
+    host, origin = start_hosts(create_cluster, memory.get_wrapper(), hash_mebibytes=96)
+    memory.set_limit(memory.get_anonymous_mebibytes() + 40)
+    send_request(origin, b"HASH " + OVERFLOW)
+    # After these attempts, only the end of the shortage gives another one within a minute.
+    wait_until(lambda: host.get_service_status()["inconclusive_check_count"] >= 4)
+    assert "available_mebibytes=" in host.get_status()["resources"]["shortage"]
+    memory.set_limit(AMPLE_MEBIBYTES)
+    wait_until(lambda: host.get_status()["filter_count"] == 1, timeout=30)
+    host.wait_for_status(lambda status: not status["warnings"])
+    assert not host.read_events("service_stopped")
+
+
+def test_status_warns_while_no_replica_fits(create_cluster, memory):
+    memory.set_limit(3 * CACHE_MEBIBYTES)
+    host, origin = start_hosts(create_cluster, memory.get_wrapper(), CACHE_MEBIBYTES)
+    host.wait_for_status(lambda status: status["resources"]["replica_count"] <= 1)
+    ballast = "import sys; data = b'x' * (int(sys.argv[1]) << 20); sys.stdin.read()"
+    command = [*memory.get_wrapper(), "python3", "-c", ballast, str(CACHE_MEBIBYTES + 32)]
+    with subprocess.Popen(command, stdin=subprocess.PIPE):
+        wait_for_warning(host, "too little memory for a replica")
+        send_request(origin, b"COPY " + OVERFLOW)
+        origin.wait_for_filter_count(1)
+        assert not host.get_service_status()["can_verify"]
+    wait_until(lambda: host.get_status()["filter_count"] == 1, timeout=30)
+    host.wait_for_status(lambda status: not status["warnings"])
+    assert not host.read_events("service_stopped")
+
+
+def test_retry_finishes_beside_busy_processes(create_cluster):
+    wrapper = ["taskset", "-c", str(max(os.sched_getaffinity(0)))]
+    host, origin = start_hosts(create_cluster, wrapper, hash_milliseconds=50)
+    busy_command = [*wrapper, "setpriv", "--pdeathsig=KILL", "sh", "-c", "while :; do :; done"]
+    with contextlib.ExitStack() as stack:
+        for _ in range(2):
+            stack.callback(stack.enter_context(subprocess.Popen(busy_command)).kill)
+        nice_values = set()
+        send_request(origin, b"HASH " + OVERFLOW)
+
+        def has_proof():
+            nice_values.update(list_nice_values(list_helper_pids(host, "tocsin-worker")))
+            return host.read_events("alert_verified")
+
+        wait_until(has_proof)
+    # A replica at nice 19 would get under 1% of the core.
+    assert max(nice_values) <= os.getpriority(os.PRIO_PROCESS, 0) + 5
+
+
+def test_service_runs_between_the_lease_and_screening(create_cluster):
+    host, _ = start_hosts(create_cluster, [])
+    if not host.get_status()["resources"]["can_raise_priority"]:
+        pytest.skip("the agent cannot raise its priority")
+    wait_until(lambda: list_nice_values([host.process.pid]) == {-15})
+    service_pid = host.get_service_status()["pid"]
+    assert list_nice_values([service_pid]) == {0}
+    assert Path(f"/proc/{service_pid}/oom_score_adj").read_text() == (
+        Path("/proc/self/oom_score_adj").read_text()
+    )
+    wait_until(lambda: list_nice_values(list_helper_pids(host, "tocsin-screener")) == {5})
