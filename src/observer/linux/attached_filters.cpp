@@ -18,6 +18,18 @@ bool is_common_library(std::string_view module) {
   return module == kLibcModule || module.starts_with("libstdc++.");
 }
 
+// A critical-call check without a module applies to the service's own programs, or to every program
+// while those are unknown.
+std::vector<std::string> list_modules(const ExecutionCheck& check,
+                                      const std::optional<BuildImages>& build) {
+  if (check.location.is_known() || !build) return {check.location.module};
+  std::vector<std::string> programs;
+  for (const auto& [module, file] : build->get_module_files()) {
+    if (module.find(".so") == std::string::npos) programs.push_back(module);
+  }
+  return programs;
+}
+
 // A filter's checks in a common library serve those in its other modules, if it has any. So that
 // library alone does not stop a process.
 std::vector<HeldModule> list_held_modules(const ExecutionFilterSet& filters,
@@ -29,9 +41,10 @@ std::vector<HeldModule> list_held_modules(const ExecutionFilterSet& filters,
       return !is_common_library(check.location.module);
     });
     for (const ExecutionCheck& check : filter.checks) {
-      const std::string& module = check.location.module;
-      needs_tracer_by_module.try_emplace(module, true).first->second &=
-          has_own_module && is_common_library(module);
+      for (const std::string& module : list_modules(check, build)) {
+        needs_tracer_by_module.try_emplace(module, true).first->second &=
+            has_own_module && is_common_library(module);
+      }
     }
   }
   std::vector<HeldModule> modules;
@@ -109,8 +122,9 @@ std::set<int> AttachedFilters::find_checked_processes(const std::set<int>& exclu
   const auto is_checked = [&](const MemoryMapping& mapping) {
     if (!mapping.is_executable) return false;
     const std::string name = get_module_name(mapping);
-    const auto module = std::ranges::find(held_modules_, name, &HeldModule::name);
-    return module != held_modules_.end() && !module->needs_tracer;
+    return std::ranges::any_of(held_modules_, [&](const HeldModule& module) {
+      return !module.needs_tracer && (module.name.empty() || module.name == name);
+    });
   };
   for (const int process_id : list_cgroup_processes(cgroup_directory_)) {
     if (excluded_ids.contains(process_id)) continue;

@@ -47,20 +47,19 @@ __noinline int is_held_module(__u32 service_id, __u64 name_hash, __u64 size_byte
     const struct HeldModuleEntry* entry = &table->entries[index];
     if (entry->needs_tracer && !is_traced) continue;
     if (entry->name_hash == name_hash || (size_bytes && entry->size_bytes == size_bytes)) return 1;
+    if (entry->name_hash == hash_module_name("")) return 1;
   }
   return 0;
 }
 
 // The signal arrives before the thread returns to user space.
 SEC("tp_btf/sys_exit")
-int BPF_PROG(hold_process, void* raw_registers, long result) {
+int BPF_PROG(hold_process, const struct pt_regs* registers, long result) {
   const __u32 service_id = find_current_service();
-  if (!service_id || !bpf_map_lookup_elem(&held_modules, &service_id)) return 0;
+  if (!service_id) return 0;
   const struct task_struct* task = bpf_get_current_task_btf();
-  struct pt_regs registers;
-  bpf_probe_read_kernel(&registers, sizeof registers, raw_registers);
-  const struct file* file = result >= 0 ? find_mapped_file(task, &registers) : 0;
-  if (!file && task->ptrace) return 0;
+  const struct file* file = result >= 0 ? find_mapped_file(task, registers) : 0;
+  if ((!file && task->ptrace) || !bpf_map_lookup_elem(&held_modules, &service_id)) return 0;
 
   const struct HeldProcess process = {service_id, get_process_id(service_id)};
   const __u64 start_time = task->group_leader->start_time;
@@ -69,7 +68,7 @@ int BPF_PROG(hold_process, void* raw_registers, long result) {
   if (held_start_time && *held_start_time == start_time) bpf_send_signal_thread(SIGSTOP);
   if (!file) return 0;
 
-  const bool is_library = registers.orig_rax == SYS_mmap;
+  const bool is_library = registers->orig_rax == SYS_mmap;
   const __u64 size_bytes = is_library ? BPF_CORE_READ(file, f_inode, i_size) : 0;
   if (!is_held_module(service_id, hash_file_name(file), size_bytes, task->ptrace != 0)) return 0;
   bpf_map_update_elem(&held_processes, &process, &start_time, BPF_ANY);

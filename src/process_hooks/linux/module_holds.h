@@ -11,7 +11,7 @@
 namespace tocsin {
 
 struct HeldModule {
-  std::string name;              // The file name, as in CodeAddress.
+  std::string name;              // The file name, as in CodeAddress. If empty, any file matches.
   std::uint64_t size_bytes = 0;  // If not 0, a library of this size matches under any name.
   bool needs_tracer = false;     // It holds only a process that is traced already.
 };
