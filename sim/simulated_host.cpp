@@ -65,8 +65,7 @@ void SimulatedHost::start_agent(Duration delay) {
   schedule_task({}, delay, [this] { create_node(); });
 }
 
-void SimulatedHost::store_proof(const Exploit& exploit) {
-  const Bytes encoded_alert = encode_alert(make_exploit_alert(exploit));
+void SimulatedHost::store_proof(const Exploit& exploit, const Bytes& encoded_alert) {
   proofs_.emplace(compute_alert_id(encoded_alert),
                   Proof{exploit, build_, encoded_alert, true, world_.get_time()});
 }
@@ -200,6 +199,8 @@ void SimulatedHost::set_lease_deadline(TimePoint deadline) {
     if (proof.is_enforced && proof.build == build_) bug_indexes.insert(proof.exploit.bug_index);
   }
   min_opening_bug_count_ = std::min(min_opening_bug_count_, bug_indexes.size());
+  if (deadline > network_.get_time())
+    openings_.push_back({network_.get_time(), std::move(bug_indexes)});
 }
 
 void SimulatedHost::offer_roster(Bytes encoding) {

@@ -36,7 +36,10 @@ class SimulatedHost : private overlay::HostEnvironment {
     proofs_.clear();
     saved_committee_.clear();
   }
-  void store_proof(const Exploit& exploit);
+  void store_proof(const Exploit& exploit) {
+    store_proof(exploit, encode_alert(make_exploit_alert(exploit)));
+  }
+  void store_proof(const Exploit& exploit, const Bytes& encoded_alert);
 
   // Makes every check inconclusive for `duration`.
   void break_replicas(Duration duration) { replica_repair_time_ = world_.get_time() + duration; }
@@ -80,6 +83,12 @@ class SimulatedHost : private overlay::HostEnvironment {
   [[nodiscard]] std::size_t get_last_opening_filter_count() const { return opening_filter_count_; }
   // The fewest bugs that had an enforced filter at any opening since the agent started.
   [[nodiscard]] std::size_t get_min_opening_bug_count() const { return min_opening_bug_count_; }
+  struct Opening {
+    TimePoint time;
+    std::set<std::uint32_t> bug_indexes;  // With an enforced filter at that instant.
+  };
+  // Every opening of the gate, across restarts.
+  [[nodiscard]] const std::vector<Opening>& get_openings() const { return openings_; }
   [[nodiscard]] std::uint64_t get_roster_version() const { return roster_->second->get_version(); }
   [[nodiscard]] Duration get_agent_cpu_time() const { return network_.get_agent_cpu_time(); }
   [[nodiscard]] std::size_t get_valid_check_count() const { return valid_check_count_; }
@@ -155,6 +164,7 @@ class SimulatedHost : private overlay::HostEnvironment {
   TimePoint lease_deadline_;
   std::size_t min_opening_bug_count_ = SIZE_MAX;
   std::size_t opening_filter_count_ = 0;
+  std::vector<Opening> openings_;
   bool is_analysing_ = false;
   std::set<Bytes, std::greater<>> directives_;
   std::multimap<AlertId, Proof> proofs_;

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <map>
 
+#include "alert/alert.h"
+
 namespace tocsin {
 namespace {
 
@@ -69,6 +71,12 @@ std::vector<std::string> list_lease_warnings(const overlay::NodeStatus& node,
         "service={} is closed until its missed alerts are checked and its supervisor has applied "
         "their filters",
         join_names(node.overdue_services)));
+  }
+  if (!node.newer_format_services.empty()) {
+    warnings.push_back(fmt::format(
+        "service={} may be unprotected: a peer sent an alert with a format version above {}, which "
+        "this host cannot check; upgrade Tocsin",
+        join_names(node.newer_format_services), kMaxAlertVersion));
   }
   std::vector<std::string> hosts;
   for (const auto host : node.udp_blocked_peers) hosts.emplace_back(roster.get_host(host).name);

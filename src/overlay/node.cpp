@@ -88,6 +88,8 @@ class Node::Components {
   }
 
   void publish_record(const Record& record, bool is_origin) {
+    if (!context.logs.verified.contains_key(compute_claim_key(record.claim)))
+      catch_up_monitor.record_new_bug();
     if (router.publish_record(record)) {
       wan.spread_newest_record(LogKind::Verified, record.encoded_alert, is_origin);
     }
@@ -407,6 +409,7 @@ NodeStatus Node::get_status(TimePoint current_time) const {
                     .queued_alert_count = components_->checks.get_queue().size(),
                     .counters = context.counters};
   components_->lease.fill_status(status, current_time);
+  status.newer_format_services = components_->router.list_newer_format_services();
   for (const auto& [host_id, account] : context.accounts) {
     const auto host = context.membership->find_host(host_id);
     if (host && account.mute_end_time > current_time) status.muted_hosts.push_back(*host);

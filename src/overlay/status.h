@@ -49,7 +49,9 @@ struct NodeStatus {
   std::vector<HostIndex> heard_witnesses;  // Their evidence is younger than a lease.
   std::vector<HostIndex> unheard_witnesses;
   std::vector<HostIndex> udp_blocked_peers;  // Those of them that answer on a link.
-  std::size_t peer_count = 0;                // Established links.
+  // Services with an alert in a format that only a later release decodes.
+  std::vector<std::string> newer_format_services;
+  std::size_t peer_count = 0;  // Established links.
   std::size_t flood_peer_count = 0;
   std::size_t queued_alert_count = 0;
   std::vector<HostIndex> muted_hosts;      // For a malformed message.

@@ -267,8 +267,7 @@ TEST_P(LeaseRequirement, site_serves_within_three_seconds_of_a_heal_at_15_percen
   expect_opening_after_heal(0.15, 3s, GetParam() % 2 == 0 ? "silent" : "silent,lie,flood-lease");
 }
 
-// tests/system/test_simulated_liars.py runs it as an expected failure.
-TEST_P(LeaseRequirement, DISABLED_site_serves_within_three_seconds_of_a_heal_among_liars) {
+TEST_P(LeaseRequirement, site_serves_within_three_seconds_of_a_heal_among_liars) {
   expect_opening_after_heal(0.15, 3s, "silent,lie,flood-lease,invent-index");
 }
 
@@ -292,9 +291,8 @@ TEST_P(LeaseRequirement, invented_digests_do_not_hold_the_fleet_closed) {
   expect_opening_of_closed_fleet("invent-digest", 3s);
 }
 
-// The attempt to fetch the listed alert takes one lease duration.
 TEST_P(LeaseRequirement, withheld_alerts_do_not_hold_the_fleet_closed) {
-  expect_opening_of_closed_fleet("invent-index", 3s + overlay::kLeaseDuration);
+  expect_opening_of_closed_fleet("invent-index", 3s);
 }
 
 TEST_P(LeaseRequirement, deferred_and_trickled_alerts_hold_the_fleet_closed_only_for_a_poll) {

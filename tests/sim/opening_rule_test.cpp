@@ -164,6 +164,57 @@ TEST_P(OpeningRule, fleet_with_a_build_for_each_host_reopens_within_ten_seconds)
   EXPECT_TRUE(wait_until_serving(9500ms));
 }
 
+TEST_P(OpeningRule, restart_of_a_protected_host_does_not_depend_on_the_number_of_variants) {
+  for (const std::size_t site_size : {8, 16}) {
+    auto hosts = make_sites({site_size, site_size, site_size});
+    for (std::size_t index = 0; index < hosts.size(); ++index)
+      hosts[index].build = make_distinct_build(index % 2);
+    start_fleet(hosts);
+    for (SimulatedHost& host : fleet_->get_hosts())
+      host.send_trigger({.variant_index = host.get_index()}, 100'000);
+    fleet_->run_for(10s);
+    get_host(1).kill_agent();
+    expect_safe_restart(1, 1, 4s);
+  }
+}
+
+TEST_P(OpeningRule, known_alert_under_the_claim_of_a_new_bug_does_not_hide_that_bug) {
+  auto hosts = make_sites({2, 8, 8});
+  hosts[0].build = Build::LargerBuffer;
+  create_fleet(hosts);
+  for (SimulatedHost& host : fleet_->get_hosts()) {
+    host.store_proof({0});
+    // Host 1, the only neighbour, lists the first bug's alert as its proof of the second bug.
+    if (host.get_index() == 0) continue;
+    host.store_proof({1}, encode_alert(make_exploit_alert({host.get_index() == 1 ? 0U : 1U})));
+    host.start_agent();
+  }
+  fleet_->cut_links(1h, [](HostIndex source, HostIndex destination) {
+    return std::min(source, destination) == 1;
+  });
+  fleet_->run_for(3s);
+  get_host(0).start_agent();
+  fleet_->run_for(5s);
+  EXPECT_EQ(get_host(0).get_min_opening_bug_count(), 2);
+}
+
+TEST_P(OpeningRule, alert_in_a_newer_format_causes_a_warning_and_holds_no_gate) {
+  for (const std::size_t session_bytes : {256, 3000}) {
+    for (const auto& site_sizes : {std::vector<std::size_t>{4}, {1, 3}}) {
+      Bytes encoded_alert = encode_alert(make_exploit_alert({}, session_bytes));
+      encoded_alert[4] = kMaxAlertVersion + 1;
+      create_fleet(make_sites(site_sizes));
+      for (const HostIndex host : {1, 2, 3}) get_host(host).store_proof({}, encoded_alert);
+      fleet_->start_agents(0s);
+      fleet_->run_for(1ms);
+      EXPECT_TRUE(wait_until_serving(1s));
+      fleet_->run_for(10s);
+      EXPECT_EQ(get_host(0).get_status().newer_format_services.size(), 1);
+      EXPECT_EQ(fleet_->sum_counter(&Counters::penalty_count), 0);
+    }
+  }
+}
+
 class LoneWitness : public FleetFixture {
  protected:
   // Host 9 holds an alert and reaches only host 0, which starts last. Returns in how many of 200
@@ -203,8 +254,7 @@ TEST_P(LoneWitness, opening_awaits_its_alert_at_15_percent_loss) {
   EXPECT_EQ(count_unprotected_openings(0.15), 0);
 }
 
-// tests/system/test_simulated_liars.py runs it as an expected failure.
-TEST_P(LoneWitness, DISABLED_opening_awaits_its_alert_at_50_percent_loss) {
+TEST_P(LoneWitness, opening_awaits_its_alert_at_50_percent_loss) {
   EXPECT_EQ(count_unprotected_openings(0.5), 0);
 }
 

@@ -1,4 +1,4 @@
-"""Seeds on which a simulator test misses its limit. See journal/bug-rare-simulator-seeds.md."""
+"""Seeds on which a simulator test once missed its limit."""
 
 import os
 import subprocess
@@ -7,17 +7,13 @@ import pytest
 
 from harness.cluster import BINARY_DIRECTORY
 
-EXPECTED_FAILURE = pytest.mark.xfail(raises=AssertionError, reason="see Known issues in README.md")
-
 
 @pytest.mark.parametrize(
     "test_name, seed",
     [
         ("catch_up_cost_follows_the_difference", 72010),
-        pytest.param("catch_up_cost_follows_the_difference", 72285, marks=EXPECTED_FAILURE),
-        pytest.param(
-            "host_with_an_empty_disk_catches_up_among_liars", 73000, marks=EXPECTED_FAILURE
-        ),
+        ("catch_up_cost_follows_the_difference", 72285),
+        ("host_with_an_empty_disk_catches_up_among_liars", 73000),
         *[("previous_committee_expires_after_10_s_of_quorum", seed) for seed in (12, 15, 40, 688)],
     ],
 )

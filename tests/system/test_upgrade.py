@@ -100,7 +100,7 @@ def test_alert_of_version_3_mutes_nobody_in_another_site(create_cluster, monkeyp
     old_host.wait_for_filter_count(1)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="see Known issues in README.md")
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="see journal/opening-rule.md")
 def test_host_of_version_0_4_0_reopens_after_an_alert_of_version_3(create_cluster, monkeypatch):
     cluster = create_cluster(4)
     *upgraded_hosts, old_host = cluster.hosts

@@ -231,7 +231,7 @@ bool CheckScheduler::has_sandbox_failure(const QueuedAlert& entry) const {
 
 bool CheckScheduler::has_awaited_alert(std::string_view service, TimePoint max_arrival_time) const {
   const auto is_for_service = [&](const QueuedAlert& entry) {
-    return entry.alert.service == service;
+    return entry.alert.service == service && !is_known_bug(entry.claim_key);
   };
   if (is_expedited(service)) {
     return std::ranges::any_of(queue_, is_for_service) ||
@@ -318,7 +318,7 @@ CheckScheduler::Disposition CheckScheduler::classify_alert(QueuedAlert& entry) {
   if (entry.coverage == Coverage::Blocked ||
       (is_screened && is_same_build && enforced_claim_keys_.contains(entry.claim_key))) {
     ++context_.counters.covered_alert_count;
-    if (is_same_build) handlers_.on_covered(record);
+    is_same_build ? handlers_.on_covered(record) : mark_as_known_bug(entry.claim_key);
     return Disposition::Drop;
   }
   if (entry.was_deferred) return Disposition::Check;
@@ -587,8 +587,7 @@ std::uint32_t CheckScheduler::count_wasted_checks(const Account& account) const 
 }
 
 void CheckScheduler::record_progress(const QueuedAlert& entry) {
-  progress_time_ = get_time();
-  if (!context_.is_catching_up) return;
+  if (!context_.is_catching_up || is_known_bug(entry.claim_key)) return;
   for (const auto& peer : context_.peers) {
     if (queue_.has_copy(entry.record.alert_id, context_.get_host_id(peer->index)))
       peer->link.verdict_time = get_time();

@@ -57,6 +57,12 @@ class CheckScheduler : public Component {
   // A witness's index lists this alert. A closed host checks a relayed copy as it would the
   // witness's.
   void mark_as_attested(const AlertKey& alert_key);
+  // A claim of another build is a known bug once one of its alerts has reproduced on the running
+  // build. The filter for that proof screens the claim's other alerts, so they delay no opening.
+  void mark_as_known_bug(std::uint64_t claim_key) { reproduced_claim_keys_[claim_key] = true; }
+  [[nodiscard]] bool is_known_bug(std::uint64_t claim_key) const {
+    return reproduced_claim_keys_.get_value(claim_key);
+  }
   // Discards the failures of running checks, and then acts like handle_replica_change().
   void handle_build_change(std::string_view service);
   // Discards every verdict but the proofs, and what the senders were charged for them.
@@ -80,8 +86,6 @@ class CheckScheduler : public Component {
   // True if an alert for the closed service has no verdict. Once suspects_liars(), only alerts
   // count that arrived by `max_arrival_time` and need not wait for a budget.
   [[nodiscard]] bool has_awaited_alert(std::string_view service, TimePoint max_arrival_time) const;
-  // When a check last found a new bug, or ended for a closed service without suspects_liars().
-  [[nodiscard]] TimePoint get_progress_time() const { return progress_time_; }
   // True if a check is running or could start within a second.
   [[nodiscard]] bool has_runnable_alerts() const;
   [[nodiscard]] bool is_first_attempt_running(const AlertId& alert_id) const;
@@ -171,7 +175,6 @@ class CheckScheduler : public Component {
   RecentCount false_claim_count_;
   RecentCount hanging_alert_count_;
   std::uint32_t fruitless_check_count_ = 0;  // For closed services, since the closure.
-  TimePoint progress_time_ = kDistantPast;
   TimePoint single_sender_start_time_ = kDistantPast;
 
   CheckBudgets budgets_{context_};

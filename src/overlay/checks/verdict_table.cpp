@@ -32,4 +32,10 @@ bool VerdictTable::is_verified(const AlertKey& alert_key) const {
   });
 }
 
+bool VerdictTable::is_verified(const AlertKey& alert_key, std::string_view service) const {
+  const LocalService* local = context_.find_service(service);
+  return local != nullptr &&
+         proof_keys_.contains(compute_proof_key(alert_key, local->keys.build_key));
+}
+
 }  // namespace tocsin::overlay

@@ -34,6 +34,7 @@ class VerdictTable {
   }
   // On a running build.
   [[nodiscard]] bool is_verified(const AlertKey& alert_key) const;
+  [[nodiscard]] bool is_verified(const AlertKey& alert_key, std::string_view service) const;
   [[nodiscard]] bool is_resolved(const AlertKey& alert_key) const {
     return resolved_keys_.get_value(alert_key) || is_verified(alert_key);
   }

@@ -5,6 +5,12 @@
 namespace tocsin::overlay {
 namespace {
 
+bool has_newer_format(const Record& record) {
+  return get_alert_version(record.encoded_alert) > kMaxAlertVersion &&
+         has_alert_magic(record.encoded_alert) &&
+         compute_alert_id(record.encoded_alert) == record.alert_id;
+}
+
 Result<Alert> decode_record_alert(const Record& record) {
   if (compute_alert_id(record.encoded_alert) != record.alert_id) {
     return make_error("alert_id={} does not match the alert", record.alert_id.to_hex());
@@ -20,7 +26,9 @@ Result<Alert> decode_record_alert(const Record& record) {
 }  // namespace
 
 bool AlertRouter::needs_alert(LogKind log, const Record& offer, std::uint64_t record_key) {
-  if (log == LogKind::Relayed && submitted_statements_.get_value(record_key ^ offer.origin_id))
+  detect_known_bug(offer);
+  if (newer_format_alerts_.get_value(offer.alert_id) ||
+      (log == LogKind::Relayed && submitted_statements_.get_value(record_key ^ offer.origin_id)))
     return false;
   const bool needs_check = checks_.needs_alert(offer);
   if (!context_.membership->find_host(offer.origin_id)) return needs_check;
@@ -46,6 +54,11 @@ Result<bool> AlertRouter::route_record(HostIndex sender, AlertSource sender_type
     ++context_.counters.duplicate_alert_count;
     return true;
   }
+  if (has_newer_format(record)) {
+    accept_newer_format(record);
+    return true;
+  }
+  detect_known_bug(record);
   TOCSIN_ASSIGN_OR_RETURN(alert, decode_record_alert(record));
   const bool needs_relay = is_relayable && relay_.needs_record(record, record_key);
   if (((is_relayed && has_known_origin) || needs_relay) && !has_valid_signature(record)) {
@@ -63,6 +76,28 @@ Result<bool> AlertRouter::route_record(HostIndex sender, AlertSource sender_type
   return is_accepted || is_relayed;
 }
 
+void AlertRouter::detect_known_bug(const Record& record) {
+  if (!context_.runs_claimed_build(record.claim) &&
+      checks_.get_verdicts().is_verified(compute_alert_key(record.alert_id),
+                                         record.claim.service)) {
+    checks_.mark_as_known_bug(compute_claim_key(record.claim));
+  }
+}
+
+void AlertRouter::accept_newer_format(const Record& record) {
+  newer_format_alerts_[record.alert_id] = true;
+  if (context_.find_service(record.claim.service) == nullptr) return;
+  newer_format_services_.insert(record.claim.service);
+  checks_.get_verdicts().mark_as_resolved(record.alert_id, compute_claim_key(record.claim));
+}
+
+std::vector<std::string> AlertRouter::list_newer_format_services() const {
+  std::vector<std::string> names;
+  std::ranges::copy_if(newer_format_services_, std::back_inserter(names),
+                       [&](const std::string& name) { return context_.find_service(name); });
+  return names;
+}
+
 void AlertRouter::relay_covered_record(const Record& record) {
   if (record.signature.empty()) return;
   const ServiceKeys& keys = context_.find_service(record.claim.service)->keys;
@@ -78,6 +113,7 @@ void AlertRouter::relay_covered_record(const Record& record) {
 
 void AlertRouter::resubmit_relayed_log() {
   submitted_statements_ = {};
+  newer_format_alerts_ = {};
   for (const AlertLog::Entry& entry : context_.logs.relayed.get_entries()) {
     const Record record = entry.to_record();
     submitted_statements_[compute_record_key(record) ^ record.origin_id] = checks_.submit_alert(

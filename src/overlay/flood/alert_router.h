@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "overlay/checks/check_scheduler.h"
 #include "overlay/flood/relay_queue.h"
 
@@ -26,6 +28,8 @@ class AlertRouter {
   [[nodiscard]] bool is_suspended(const Record& record) const {
     return checks_.is_suspended(record, AlertSource::ChosenPeer);
   }
+  // Services for which a peer has sent an alert with a version above kMaxAlertVersion.
+  [[nodiscard]] std::vector<std::string> list_newer_format_services() const;
   // Relays an alert that a local filter covers, if it may matter to another build.
   void relay_covered_record(const Record& record);
 
@@ -39,6 +43,9 @@ class AlertRouter {
  private:
   // Returns false if the log already has the record.
   bool append_verified_record(Record record, std::uint64_t claim_key);
+  void detect_known_bug(const Record& record);
+  // An alert in a newer format is unverifiable: it holds no gate, and is no fault of its sender.
+  void accept_newer_format(const Record& record);
   // True if this host or a connected peer runs the claimed build.
   [[nodiscard]] bool is_build_nearby(const Claim& claim) const;
   [[nodiscard]] bool should_relay(const Record& record) const;
@@ -51,6 +58,8 @@ class AlertRouter {
   std::unordered_set<std::uint64_t> verified_record_keys_;  // Of alert ID and claim.
   // Records with a valid signature that the scheduler has received, by record key and origin.
   BoundedMap<std::uint64_t, bool, 4096> submitted_statements_;
+  BoundedMap<AlertId, bool, 1024> newer_format_alerts_;
+  std::set<std::string> newer_format_services_;
 };
 
 }  // namespace tocsin::overlay

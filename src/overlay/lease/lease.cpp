@@ -7,8 +7,6 @@
 namespace tocsin::overlay::lease {
 namespace {
 
-// Once a quorum has statements, the other witnesses have this long to send theirs.
-constexpr Duration kCatchUpGracePeriod = 500ms;
 constexpr Duration kOverdueDelay = 10s;
 // A shorter lease would probably end before it is renewed.
 constexpr Duration kMinOpeningRemainder = 1s;
@@ -72,8 +70,7 @@ void Lease::handle_service_change(bool has_new_build) {
   if (has_new_build && !has_open_service) return close_lease();
   if (has_new_build) restart_catch_up();
   // The services' masks may have moved.
-  for (WitnessEntry& entry : state_.table.get_entries())
-    entry.attestation.pending_services = kAllServices;
+  for (WitnessEntry& entry : state_.table.get_entries()) entry.attestation.pending = {};
   if (!context_.is_lease_open) return;
   if (!has_closed_gate()) context_.is_catching_up = false;
   publish_closed_services();
@@ -268,49 +265,46 @@ void Lease::update_attestations() {
   for (const LocalService& service : context_.services) {
     if (!service.is_open && catch_up_.can_catch_up(service)) closed_services |= service.mask;
   }
-  has_unheard_witness_ = false;
   for (WitnessEntry& entry : state_.table.get_entries()) {
     Attestation& attestation = entry.attestation;
     // A witness that served before the contact may have been cut off together with this host.
     if (attestation.arrival_time + kLeaseDuration <= std::min(contact_time_, get_time()))
       attestation.is_serving = false;
-    if (!state_.table.is_attested(entry)) {
-      has_unheard_witness_ |= entry.host != context_.self;
-      continue;
-    }
-    ServiceMask& pending_services = attestation.pending_services;
-    pending_services &= closed_services;
-    if (pending_services == 0) continue;
-    pending_services &=
-        catch_up_.catch_up_with(entry.host, attestation.alert_digest, pending_services);
-    if (pending_services != 0) evaluation_time_ = get_time() + kCatchUpPollInterval;
+    if (!state_.table.is_attested(entry)) continue;
+    wan::PendingServices& pending = attestation.pending;
+    pending.intersect({closed_services, closed_services});
+    if (pending.awaited == 0) continue;
+    pending.intersect(
+        catch_up_.catch_up_with(entry.host, attestation.alert_digest, pending.awaited));
+    if (pending.awaited != 0) evaluation_time_ = get_time() + kCatchUpPollInterval;
   }
   const bool has_contact =
       std::ranges::any_of(state_.table.get_committees(), [&](const auto& committee) {
-        return count_attestations(committee, 0).caught_up_count >= committee.quorum;
+        return count_attestations(committee, 0, {}).caught_up_count >= committee.quorum;
       });
   contact_time_ = has_contact ? std::min(contact_time_, get_time()) : kNever;
   if (!has_contact) fleet_poll_.cancel_poll();
 }
 
 bool Lease::is_caught_up(const LocalService* service) {
-  TimePoint end_time = kNever;
+  const bool can_check = service == nullptr || catch_up_.can_catch_up(*service);
+  CatchUpState local_state = can_check ? catch_up_.get_local_state(service) : CatchUpState{};
+  local_state.has_fleet_agreement = fleet_poll_.has_agreement();
+  local_state.contact_time = std::min(contact_time_, get_time());
+  TimePoint deadline = kNever;
   for (const auto& committee : state_.table.get_committees()) {
-    const CatchUpState state =
-        count_attestations(committee, service != nullptr ? service->mask : kAllServices);
-    end_time = std::min(end_time, compute_catch_up_end_time(committee, state));
+    const CatchUpState state = count_attestations(
+        committee, service != nullptr ? service->mask : kAllServices, local_state);
+    deadline = std::min(deadline, compute_opening_deadline(committee, state));
   }
-  if (end_time == kNever) return false;
+  if (deadline == kNever) return false;
   catch_up_.report_pending_timeout();
-  if (get_time() < end_time && get_time() >= contact_time_ + kFleetPollDelay)
-    fleet_poll_.start_poll();
-  if (service != nullptr && !catch_up_.can_catch_up(*service)) return get_time() >= end_time;
-  // An alert may be known to few hosts.
-  const TimePoint grace_end_time = std::max(end_time, contact_time_ + kCatchUpGracePeriod);
-  if (has_unheard_witness_ || (catch_up_.suspects_liars() && catch_up_.has_runnable_alerts()))
-    end_time = grace_end_time;
-  return get_time() >= end_time && !catch_up_.has_pending_peer(service, contact_time_) &&
-         (service == nullptr || !catch_up_.has_awaited_alert(*service, grace_end_time));
+  if (get_time() < deadline) {
+    if (get_time() >= local_state.contact_time + kFleetPollDelay) fleet_poll_.start_poll();
+    return false;
+  }
+  // The deadline ends transfers. An alert that has arrived by then still gets its verdict.
+  return service == nullptr || !can_check || !catch_up_.has_awaited_alert(*service, deadline);
 }
 
 void Lease::publish_closed_services() {
@@ -322,32 +316,26 @@ void Lease::publish_closed_services() {
 }
 
 CatchUpState Lease::count_attestations(const WitnessTable::CommitteeView& committee,
-                                       ServiceMask services) const {
-  CatchUpState state{.has_fleet_agreement = fleet_poll_.has_agreement(),
-                     .suspects_liars = catch_up_.suspects_liars(),
-                     .contact_time = std::min(contact_time_, get_time()),
-                     .transfer_time = catch_up_.get_transfer_time(),
-                     .verdict_time = catch_up_.get_verdict_time()};
-  std::set<wan::IndexHash> claim_sets;
+                                       ServiceMask services, CatchUpState state) const {
   for (const WitnessEntry& entry : state_.table.get_entries()) {
+    const bool is_self = entry.host == context_.self;
+    if (!is_self && !state_.table.is_attested(entry)) {
+      state.awaited = std::max(state.awaited, Awaited::Listing);
+      continue;
+    }
     if ((entry.committee_mask & committee.mask) == 0) continue;
     const Attestation& attestation = entry.attestation;
-    if (entry.host == context_.self) {
-      ++state.caught_up_count;
-    } else if (!state_.table.is_attested(entry)) {
-      continue;
-    } else if ((attestation.pending_services & services) == 0) {
+    if (is_self || (attestation.pending.required & services) == 0) {
       ++state.caught_up_count;
       if (attestation.is_serving) ++state.serving_count;
     } else {
       ++state.pending_count;
-      if (!attestation.has_backlog && catch_up_.has_stalled(entry.host)) {
-        ++state.stalled_count;
-      }
-      state.has_resolved_digest |=
-          attestation.has_backlog || catch_up_.has_resolved_digest(entry.host);
-      state.has_repeated_digest |= !claim_sets.insert(attestation.alert_digest.claim_set).second;
+      // A backlog defers every request.
+      if (attestation.has_backlog)
+        state.extension_time =
+            std::max(state.extension_time, state.contact_time + wan::kTransferTimeout);
     }
+    if (!is_self && (attestation.pending.awaited & services) != 0) state.awaited = Awaited::Alert;
   }
   return state;
 }

@@ -48,8 +48,9 @@ class Lease : public Component {
   void update_attestations();
   // The opening rule. `service` is null on a host that has none.
   [[nodiscard]] bool is_caught_up(const LocalService* service);
+  // Returns `state` with the witnesses added.
   [[nodiscard]] CatchUpState count_attestations(const WitnessTable::CommitteeView& committee,
-                                                ServiceMask services) const;
+                                                ServiceMask services, CatchUpState state) const;
   void publish_closed_services();
   void update_deadline();
   void set_deadline(TimePoint deadline);
@@ -67,9 +68,8 @@ class Lease : public Component {
   TimePoint deadline_;  // The guard's.
   TimePoint tick_time_;
   TimePoint evaluation_time_ = kNever;
-  bool is_list_awaited_ = false;      // No HeartbeatList has arrived in this tick.
-  TimePoint contact_time_ = kNever;   // While closed: since when a quorum has statements.
-  bool has_unheard_witness_ = false;  // While closed: one has no statement.
+  bool is_list_awaited_ = false;     // No HeartbeatList has arrived in this tick.
+  TimePoint contact_time_ = kNever;  // While closed: since when a quorum has statements.
 };
 
 }  // namespace tocsin::overlay::lease

@@ -322,7 +322,7 @@ bool WitnessTable::needs_attestation(const WitnessEntry& entry) const {
     return committee.needs_serving_witness && (entry.committee_mask & committee.mask) != 0;
   });
   return !is_attested(entry) ||
-         ((entry.attestation.pending_services != 0 || awaits_serving) &&
+         ((entry.attestation.pending.required != 0 || awaits_serving) &&
           context_.current_time >= entry.attestation.arrival_time + kAttestationRetryInterval);
 }
 

@@ -20,7 +20,7 @@ struct Attestation {
   wan::AlertDigest alert_digest;
   bool is_serving = false;
   bool has_backlog = false;
-  ServiceMask pending_services = kAllServices;  // Closed, and without a verdict on some of them.
+  wan::PendingServices pending;
 };
 
 // This host's state for one witness.

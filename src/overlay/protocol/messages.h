@@ -42,7 +42,8 @@ struct Hello {
   std::vector<ServiceKeys> services;
   LinkState link_state;
   std::uint32_t nonce = 0;  // Unless it is zero, the message is also a Ping.
-  std::uint8_t max_alert_version = kMaxAlertVersion;  // 0 from 0.4.0 and earlier.
+  // The newest format that the sender accepts, if only to warn of it. 3 from 0.5.0; 0 from earlier.
+  std::uint8_t max_alert_version = UINT8_MAX;
 
   bool operator==(const Hello&) const = default;
 };

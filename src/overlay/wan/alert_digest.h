@@ -2,6 +2,7 @@
 
 #include "common/digest.h"
 #include "overlay/protocol/field_codec.h"
+#include "overlay/types.h"
 
 namespace tocsin::overlay::wan {
 
@@ -34,6 +35,19 @@ struct AlertDigest {
   TOCSIN_WIRE_FIELDS(claim_set, root);
 
   bool operator==(const AlertDigest&) const = default;
+};
+
+// The closed services for which a witness's digest may cover an alert without a verdict.
+struct PendingServices {
+  // The witness has verified the alert, and its bug may be new to this host. The witness does not
+  // count as caught up.
+  ServiceMask required = kAllServices;
+  ServiceMask awaited = kAllServices;  // Also relayed alerts, and variants of a known bug.
+
+  void intersect(const PendingServices& other) {
+    required &= other.required;
+    awaited &= other.awaited;
+  }
 };
 
 }  // namespace tocsin::overlay::wan

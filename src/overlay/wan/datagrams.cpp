@@ -30,8 +30,11 @@ Bytes encode_datagram(const Datagram& datagram) { return encode_variant(datagram
 
 Result<Datagram> decode_datagram(ByteView payload) {
   TOCSIN_ASSIGN_OR_RETURN(datagram, decode_variant<Datagram>(payload, kFirstType));
-  if (auto* extended = std::get_if<ExtendedChunk>(&datagram))
-    datagram = RecordChunk(std::move(extended->chunk));
+  if (auto* version_3 = std::get_if<Version3Chunk>(&datagram)) {
+    datagram = RecordChunk(std::move(version_3->chunk));
+  } else if (auto* newer = std::get_if<NewerChunk>(&datagram)) {
+    datagram = RecordChunk(std::move(newer->chunk));
+  }
   if (const auto* chunk = std::get_if<RecordChunk>(&datagram)) {
     TOCSIN_RETURN_IF_ERROR(validate_chunk(*chunk));
   }

@@ -115,16 +115,19 @@ struct ClaimHint {
   TOCSIN_WIRE_FIELDS(build_key, claim_key);
 };
 
-// Carries a chunk for which is_universal_alert is false. Version 0.4.0 ignores this type, whereas
-// it mutes the sender of an alert that it cannot decode. decode_datagram returns the chunk itself.
-struct ExtendedChunk {
+// Releases before 0.6.0 mute the sender of an alert that they cannot decode, but ignore an unknown
+// datagram type. decode_datagram returns the chunk itself.
+template <int MinAlertVersion>
+struct VersionedChunk {
   RecordChunk chunk;
   TOCSIN_WIRE_FIELDS(chunk);
 };
+using Version3Chunk = VersionedChunk<3>;  // Known since 0.5.0.
+using NewerChunk = VersionedChunk<4>;     // Since 0.6.0, for every later format.
 
 using Datagram = std::variant<RecordChunk, ChunkRequest, Summary, NodeRequest, IndexNode,
                               ClaimRequest, ClaimAbsence, CatchUpNotice, ClaimHint, ClaimDeferral,
-                              ProgressNotice, ExtendedChunk>;
+                              ProgressNotice, Version3Chunk, NewerChunk>;
 
 [[nodiscard]] bool is_wan_datagram(ByteView payload);
 [[nodiscard]] Bytes encode_datagram(const Datagram& datagram);

@@ -16,13 +16,24 @@ constexpr Duration kAnswerRetention = 15s;
 
 }  // namespace
 
+void Gaps::add_gaps(const Gaps& other) {
+  std::ranges::copy(other.node_hashes, std::back_inserter(node_hashes));
+  std::ranges::copy(other.claim_keys, std::back_inserter(claim_keys));
+  std::ranges::copy(other.alert_keys, std::back_inserter(alert_keys));
+  services |= other.services;
+  awaits_check |= other.awaits_check;
+  has_inconclusive_check |= other.has_inconclusive_check;
+  visited_count += other.visited_count;
+}
+
 Gaps GapFinder::find_gaps(HostIndex owner, const AlertDigest& digest, Scope scope,
                           ServiceMask services) {
   if (digest == AlertDigest()) return {};
   Search search{context_.get_host_id(owner), scope, services};
   update_outdated_claims();
   for (const auto& [group, claim] : *outdated_claims_) {
-    if ((claim.services & services) != 0) search.proof_groups.emplace(group, claim);
+    if ((claim.services & services) != 0 && !skips_claim(claim.claim_key, search))
+      search.proof_groups.emplace(group, claim);
   }
   if (digest.claim_set != index_.get_digest().claim_set || has_unproven_relayed_claim(search))
     visit_node(digest.root, 0, services, search);
@@ -100,7 +111,8 @@ void GapFinder::visit_node(IndexHash hash, int depth, ServiceMask services, Sear
 }
 
 void GapFinder::visit_claim(const IndexEntry& entry, ServiceMask services, Search& search) {
-  if (!index_.find_records(LogKind::Verified, entry.claim_key).empty() ||
+  if (skips_claim(entry.claim_key, search) ||
+      !index_.find_records(LogKind::Verified, entry.claim_key).empty() ||
       (search.scope >= Scope::Forwarded &&
        !index_.find_records(LogKind::Relayed, entry.claim_key).empty())) {
     return;
@@ -127,6 +139,8 @@ void GapFinder::visit_claim(const IndexEntry& entry, ServiceMask services, Searc
 
 void GapFinder::visit_proof(const IndexEntry& entry, ServiceMask services, Search& search) {
   const AlertKey alert_key{entry.claim_key, entry.key_suffix};
+  if (verdicts_.is_verified(alert_key) && outdated_claims_->contains(entry.group))
+    checks_.mark_as_known_bug(outdated_claims_->at(entry.group).claim_key);
   if (verdicts_.is_resolved(alert_key))
     return verdicts_.mark_claim_as_checked(search.proof_groups.at(entry.group).claim_key);
   const auto answer = find_answer(search, entry.claim_key);
@@ -178,10 +192,9 @@ ServiceMask GapFinder::select_services(std::uint32_t first_group, std::uint32_t 
   };
   for (const LocalService& service : context_.services) {
     const std::uint32_t group = compute_group(LogKind::Verified, service.keys);
-    if (contains_group(group) ||
-        (search.scope >= Scope::OwnBuilds &&
-         contains_group(compute_group(LogKind::Relayed, service.keys))) ||
-        (search.scope >= Scope::Needed && contains_group(compute_relayed_service_group(group)))) {
+    if (contains_group(group) || (search.scope >= Scope::Relayed &&
+                                  (contains_group(compute_group(LogKind::Relayed, service.keys)) ||
+                                   contains_group(compute_relayed_service_group(group))))) {
       services |= service.mask;
     }
   }

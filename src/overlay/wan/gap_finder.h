@@ -19,6 +19,7 @@ struct Gaps {
   std::size_t visited_count = 0;  // Nodes.
 
   [[nodiscard]] bool needs_request() const { return !node_hashes.empty() || !claim_keys.empty(); }
+  void add_gaps(const Gaps& other);
 };
 
 // Compares another host's index with this host's verdicts on its running builds.
@@ -32,9 +33,9 @@ struct Gaps {
 class GapFinder {
  public:
   enum class Scope : std::uint8_t {
-    Verified,   // Verified claims for this host's services.
-    OwnBuilds,  // Also relayed claims for its builds.
-    Needed,     // Also relayed claims for other builds of its services.
+    Verified,   // Verified claims for this host's services, except those of a known bug.
+    Relayed,    // Also relayed claims for those services, likewise.
+    Needed,     // Also every variant of a known bug.
     Forwarded,  // Also all verified claims, and those for the builds of its peers and partners.
     All,        // Also relayed claims for builds that may not exist.
   };
@@ -76,6 +77,9 @@ class GapFinder {
 
   [[nodiscard]] std::uint64_t compute_answer_key(HostId owner_id, std::uint64_t claim_key) const;
   [[nodiscard]] std::optional<Answer> find_answer(const Search& search, std::uint64_t key) const;
+  [[nodiscard]] bool skips_claim(std::uint64_t claim_key, const Search& search) const {
+    return search.scope < Scope::Needed && checks_.is_known_bug(claim_key);
+  }
   void visit_node(IndexHash hash, int depth, ServiceMask services, Search& search);
   void visit_claim(const IndexEntry& entry, ServiceMask services, Search& search);
   void visit_proof(const IndexEntry& entry, ServiceMask services, Search& search);
@@ -95,7 +99,7 @@ class GapFinder {
   Context& context_;
   PartnerTable& partners_;
   ClaimIndex& index_;
-  const CheckScheduler& checks_;
+  CheckScheduler& checks_;
   VerdictTable& verdicts_;
   std::uint64_t salt_ = compute_key(std::to_string(context_.random.draw_integer()));
   BoundedMap<std::uint64_t, Answer, 4096> answers_;  // By owner and claim.

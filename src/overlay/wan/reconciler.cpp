@@ -20,14 +20,12 @@ constexpr Duration kCatchUpRetention = 1s;
 constexpr Duration kComparisonDelayPerNode = 3ms;
 constexpr Duration kRepairRetention = 3s;
 constexpr Duration kRequestTimeout = 300ms;
-constexpr std::size_t kMinStalledRequestCount = 3;
-// On the worst supported link, only the requests of about six ticks are answered within
-// kListingTimeout.
-constexpr std::size_t kMaxRootCopyCount = 8;
+// On the worst supported link, only the requests of about ten ticks are answered within
+// kReplyTimeout. At 50% loss each way, 40 requests all fail with probability 1e-5.
+constexpr std::size_t kCopiesPerTick = 4;
+constexpr std::size_t kMaxCopyCount = 10 * kCopiesPerTick;
 constexpr Duration kSiteRepairInterval = 30ms;
 constexpr std::int64_t kRepairBurstCount = 6;
-constexpr Duration kContestedRelayTimeout = 1s;
-constexpr Duration kOtherBuildRelayTimeout = 20s;
 // A host that carries this many alerts for others fetches only those that it needs itself.
 constexpr std::size_t kMaxRepairedRelayCount = 256;
 constexpr Duration kBlindRepairInterval = 1s;
@@ -39,62 +37,59 @@ constexpr Duration kProgressNoticeInterval = 200ms;
 
 }  // namespace
 
-ServiceMask Reconciler::catch_up_with(HostIndex witness, const AlertDigest& digest,
-                                      ServiceMask services) {
+PendingServices Reconciler::catch_up_with(HostIndex witness, const AlertDigest& digest,
+                                          ServiceMask services) {
   const auto known = catch_ups_.find(witness);
   if (known != catch_ups_.end() && get_time() < known->second.next_comparison_time &&
       digest != index_.get_digest())
-    return services;
+    return {};
   if (catch_ups_.empty()) {
-    progress_ = {.start_time = get_time(),
-                 .next_tick_time = get_time() + kTick / 2 + context_.random.draw_duration(kTick),
+    progress_ = {.next_tick_time = get_time() + kTick / 2 + context_.random.draw_duration(kTick),
                  .request_credit = -context_.random.draw_fraction(),
                  .verified_head = context_.logs.verified.get_head()};
   }
-  Gaps gaps = find_gaps(witness, digest, select_catch_up_scope(), services);
-  const ServiceMask pending_services = gaps.services;
-  if (pending_services == 0) {
+  // Each service fetches one kind of alert at a time, the most important first.
+  Gaps gaps = find_gaps(witness, digest, Scope::Verified, services);
+  const ServiceMask required_services = gaps.services;
+  const auto add_gaps = [&](Scope scope) {
+    if (const ServiceMask others = services & ~gaps.services; others != 0)
+      gaps.add_gaps(find_gaps(witness, digest, scope, others));
+  };
+  add_gaps(Scope::Relayed);
+  // Forgers can fill an honest witness's relayed log, and anybody can make variants.
+  const bool extends_deadline = (checks_.suspects_liars() ? required_services : gaps.services) != 0;
+  add_gaps(Scope::Needed);
+  if (gaps.services == 0) {
     catch_ups_.erase(witness);
-    return 0;
+    return {0, 0};
   }
+
   notify_neighbours();
   for (const AlertKey& key : gaps.alert_keys) checks_.mark_as_attested(key);
+  Goal& goal = catch_ups_[witness];
+  goal.extends_deadline = extends_deadline;
   // Repair may have fetched the nodes before the statement arrived.
   if (gaps.node_hashes.empty() && !std::exchange(progress_.has_found_claim, true))
-    progress_time_ = get_time();
+    extend_deadline(goal, kReplyTimeout);
   if (gaps.has_inconclusive_check) handle_transfer_progress(witness);
   if (gaps.awaits_check && !checks_.has_wasted_checks(context_.get_host_id(witness)))
-    progress_time_ = get_time();
-  Goal& goal = catch_ups_[witness];
+    extend_deadline(goal, kReplyTimeout);
   goal.next_comparison_time =
       get_time() + std::max<Duration>(kTick / 2, kComparisonDelayPerNode * gaps.visited_count);
   goal.digest = digest;
   goal.expiry_time = goal.next_comparison_time + kCatchUpRetention;
   goal.gaps = std::move(gaps);
   schedule_run(progress_.next_tick_time);
-  return pending_services;
+  return {required_services, goal.gaps.services};
 }
 
-// Forgers can fill honest witnesses' relayed logs, and no quorum would then ever be caught up.
-Scope Reconciler::select_catch_up_scope() const {
-  const Duration fruitless_time =
-      get_time() - std::max(progress_.start_time, checks_.get_progress_time());
-  if (checks_.suspects_liars() && fruitless_time >= kContestedRelayTimeout) return Scope::Verified;
-  return fruitless_time >= kOtherBuildRelayTimeout ? Scope::OwnBuilds : Scope::Needed;
+TimePoint Reconciler::get_extension_time() const {
+  const auto extends_deadline = [](const auto& entry) { return entry.second.extends_deadline; };
+  return std::ranges::any_of(catch_ups_, extends_deadline) ? extension_time_ : kDistantPast;
 }
 
-bool Reconciler::has_resolved_digest(HostIndex witness) const {
-  const auto found = catch_ups_.find(witness);
-  return found != catch_ups_.end() &&
-         std::ranges::count(found->second.gaps.node_hashes, found->second.digest.root) == 0;
-}
-
-bool Reconciler::has_stalled(HostIndex witness) const {
-  const auto found = catch_ups_.find(witness);
-  return found != catch_ups_.end() && found->second.gaps.needs_request() &&
-         found->second.unanswered_count >= kMinStalledRequestCount &&
-         get_time() >= found->second.unanswered_time +
-                           (has_resolved_digest(witness) ? kLeaseDuration : kListingTimeout);
+void Reconciler::extend_deadline(const Goal& goal, Duration timeout) {
+  if (goal.extends_deadline) extension_time_ = std::max(extension_time_, get_time() + timeout);
 }
 
 void Reconciler::repair_from(HostIndex host, const AlertDigest& digest) {
@@ -129,8 +124,8 @@ void Reconciler::handle_node(std::optional<HostIndex> sender, IndexHash hash, In
     for (auto& [host, goal] : *goals) {
       if (std::erase(goal.gaps.node_hashes, hash) == 0) continue;
       goal.next_request_time = get_time();
-      goal.unanswered_count = 0;
-      if (goals == &catch_ups_) progress_time_ = get_time();
+      goal.restart_copies(get_time());
+      extend_deadline(goal, kReplyTimeout);
     }
   }
   schedule_run();
@@ -143,22 +138,22 @@ void Reconciler::handle_answer(HostIndex sender, std::uint64_t claim_key, const 
       continue;
     gap_finder_.record_answer(sender, claim_key, alert_id);
     found->second.next_request_time = get_time();
-    found->second.unanswered_count = 0;
-    if (goals == &catch_ups_) progress_time_ = get_time();
+    found->second.restart_copies(get_time());
+    extend_deadline(found->second, kReplyTimeout);
     schedule_run();
   }
 }
 
 void Reconciler::handle_transfer_progress(HostIndex sender) {
   const auto found = catch_ups_.find(sender);
-  if (found == catch_ups_.end()) return;
-  found->second.unanswered_count = 0;
+  if (found == catch_ups_.end() || !found->second.extends_deadline) return;
+  found->second.restart_copies(get_time() + kReplyTimeout);
   handle_progress_notice({context_.random.draw_integer()});
 }
 
 void Reconciler::handle_progress_notice(const ProgressNotice& notice) {
   if (catch_ups_.empty() || std::exchange(seen_notice_ids_[notice.notice_id], true)) return;
-  progress_time_ = get_time();
+  extension_time_ = get_time() + kTransferTimeout;
   if (!progress_notice_limiter_.try_add_cost(get_time(), kProgressNoticeInterval, {})) return;
   for (const Peer* peer : list_catching_up_neighbours())
     send_datagram(context_, peer->index, notice);
@@ -219,17 +214,17 @@ void Reconciler::run_catch_up() {
   if (std::exchange(progress_.verified_head, head) != head && checks_.has_runnable_alerts()) return;
 
   std::vector<HostIndex> due_hosts;
-  std::vector<HostIndex> unresolved_hosts;
+  std::vector<HostIndex> silent_hosts;
   for (const auto& [host, goal] : catch_ups_) {
-    if (goal.gaps.needs_request() && goal.next_request_time <= get_time())
-      due_hosts.push_back(host);
-    if (get_time() < timeout_report_time_ + 2 * kTick && !has_resolved_digest(host) &&
-        goal.root_copy_count < kMaxRootCopyCount)
-      unresolved_hosts.push_back(host);
+    if (!goal.gaps.needs_request()) continue;
+    if (goal.next_request_time <= get_time()) due_hosts.push_back(host);
+    if (get_time() < timeout_report_time_ + 2 * kTick && goal.extends_deadline &&
+        get_time() >= goal.copy_start_time && goal.copy_count < kMaxCopyCount)
+      silent_hosts.insert(silent_hosts.end(), kCopiesPerTick, host);
   }
   const double share = estimate_request_share();
   progress_.byte_credit += share * kSiteBytesPerTick;
-  if (!due_hosts.empty() || !unresolved_hosts.empty()) {
+  if (!due_hosts.empty() || !silent_hosts.empty()) {
     progress_.request_credit =
         std::min(progress_.request_credit, 0.0) + share * kSiteRequestsPerTick;
   }
@@ -241,18 +236,20 @@ void Reconciler::run_catch_up() {
     progress_.request_credit -=
         send_request(due_hosts.back(), catch_ups_.at(due_hosts.back()), max_alert_bytes);
   }
-  send_root_request_copies(std::move(unresolved_hosts));
+  send_request_copies(std::move(silent_hosts));
 }
 
 // Copies use only the credit that this tick would discard, so they delay no other request.
-void Reconciler::send_root_request_copies(std::vector<HostIndex> hosts) {
+void Reconciler::send_request_copies(std::vector<HostIndex> hosts) {
   for (double credit = progress_.request_credit;
        credit > 0 && !hosts.empty() && credit > context_.random.draw_fraction();
        --credit, hosts.pop_back()) {
     std::swap(hosts[context_.random.draw_index(hosts.size())], hosts.back());
     Goal& goal = catch_ups_.at(hosts.back());
-    ++goal.root_copy_count;
-    send_datagram(context_, hosts.back(), NodeRequest{{goal.digest.root}});
+    ++goal.copy_count;
+    const TimePoint request_time = goal.next_request_time;
+    send_request(hosts.back(), goal, 0);
+    goal.next_request_time = request_time;
   }
 }
 
@@ -290,7 +287,6 @@ double Reconciler::send_request(HostIndex host, Goal& goal, double max_alert_byt
     return keys[context_.random.draw_index(keys.size())];
   };
   goal.next_request_time = get_time() + kRequestTimeout;
-  if (goal.unanswered_count++ == 0) goal.unanswered_time = get_time();
   if (goal.gaps.claim_keys.empty()) {
     send_datagram(context_, host, NodeRequest{{draw_key(goal.gaps.node_hashes)}});
     return 1;

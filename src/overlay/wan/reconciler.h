@@ -7,8 +7,12 @@
 
 namespace tocsin::overlay::wan {
 
-// A round trip of the worst supported link, and the turns of several relays.
-inline constexpr Duration kListingTimeout = std::chrono::seconds(1);
+// How long a closed service waits for the next delivery. After an index node or a whole alert it is
+// a round trip of the worst supported link, and the time to repeat a request against loss.
+inline constexpr Duration kReplyTimeout = std::chrono::milliseconds(1250);
+// After a chunk or a deferral. Copies of those requests would use up the witness's budget, so they
+// start only after one kReplyTimeout of silence.
+inline constexpr Duration kTransferTimeout = 2 * kReplyTimeout;
 
 // Fetches what another host's digest covers and this host lacks: first the nodes of its index, and
 // then the alerts. It serves catch-up with witnesses, and repair with partners and the own site.
@@ -25,26 +29,18 @@ class Reconciler : public Component {
         checks_(checks),
         gap_finder_(context, partners, index, checks) {}
 
-  // Returns those of `services` for which the digest may cover an alert without a verdict. Fetching
-  // continues for a second after each call.
-  [[nodiscard]] ServiceMask catch_up_with(HostIndex witness, const AlertDigest& digest,
-                                          ServiceMask services);
+  // Fetching continues for a second after each call.
+  [[nodiscard]] PendingServices catch_up_with(HostIndex witness, const AlertDigest& digest,
+                                              ServiceMask services);
   // `host` is a partner or is in this site.
   void repair_from(HostIndex host, const AlertDigest& digest);
-  // True if catch-up with `witness` has got past the root of its index, so the digest is not
-  // random.
-  [[nodiscard]] bool has_resolved_digest(HostIndex witness) const;
-  // True if `witness` has left three requests in a row unanswered, for kListingTimeout or, once its
-  // digest has resolved, for kLeaseDuration.
-  [[nodiscard]] bool has_stalled(HostIndex witness) const;
   [[nodiscard]] bool has_requested_alert(HostIndex witness, std::size_t alert_bytes) const {
     return catch_ups_.contains(witness) && alert_bytes <= max_requested_bytes_.get_value(witness);
   }
-  // When catch-up last gained an index node or part of an alert anywhere in this site, or was
-  // deferred by a witness's upload budget or by a check.
-  [[nodiscard]] TimePoint get_progress_time() const { return progress_time_; }
-  // Call every 50 ms while a gate will open without the witnesses that do not answer. Requests for
-  // the roots of their indexes are then repeated at once, against packet loss.
+  // Until when the witnesses' deliveries to any host of this site justify waiting for more.
+  [[nodiscard]] TimePoint get_extension_time() const;
+  // Call every 50 ms while a gate will open without the witnesses that do not answer. Unanswered
+  // requests are then repeated at once, against packet loss.
   void report_pending_timeout() { timeout_report_time_ = get_time(); }
   // Required when the roster or a build changes.
   void reset_goals();
@@ -61,16 +57,21 @@ class Reconciler : public Component {
     TimePoint next_request_time = kDistantPast;
     Gaps gaps;
     TimePoint next_comparison_time;
-    std::size_t unanswered_count = 0;  // Consecutive requests.
-    TimePoint unanswered_time;         // Of the first.
-    std::size_t root_copy_count = 0;
+    bool extends_deadline = false;  // Never set for repair.
+    std::size_t copy_count = 0;     // Of requests, since the last reply.
+    TimePoint copy_start_time = kDistantPast;
+
+    void restart_copies(TimePoint start_time) {
+      copy_count = 0;
+      copy_start_time = start_time;
+    }
   };
 
   void run() override;
   void run_repair(HostIndex host, Goal& goal);
   [[nodiscard]] GapFinder::Scope select_relay_scope();
   void run_catch_up();
-  void send_root_request_copies(std::vector<HostIndex> hosts);
+  void send_request_copies(std::vector<HostIndex> hosts);
   void notify_neighbours();
   [[nodiscard]] std::vector<Peer*> list_catching_up_neighbours() const;
   void request_nodes_from_neighbour();
@@ -79,7 +80,7 @@ class Reconciler : public Component {
   [[nodiscard]] double estimate_request_share() const;
   [[nodiscard]] Gaps find_gaps(HostIndex host, const AlertDigest& digest, GapFinder::Scope scope,
                                ServiceMask services = kAllServices);
-  [[nodiscard]] GapFinder::Scope select_catch_up_scope() const;
+  void extend_deadline(const Goal& goal, Duration timeout);
 
   PartnerTable& partners_;
   ClaimIndex& index_;
@@ -93,14 +94,13 @@ class Reconciler : public Component {
   std::uint64_t relayed_head_ = 0;
   TimePoint relay_time_ = kDistantPast;  // When repair first saw that head.
   TimePoint notice_time_ = kDistantPast;
-  TimePoint progress_time_ = kDistantPast;
+  TimePoint extension_time_ = kDistantPast;
   TimePoint timeout_report_time_ = kDistantPast;
   RateLimiter progress_notice_limiter_;
   BoundedMap<std::uint64_t, bool, 256> seen_notice_ids_;
 
   // Of the current catch-up:
   struct Progress {
-    TimePoint start_time;
     TimePoint next_tick_time;
     double request_credit = 0;
     double byte_credit = 0;

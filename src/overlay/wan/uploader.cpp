@@ -56,7 +56,9 @@ std::size_t Uploader::send_chunk(HostIndex host, RecordChunk offer, ByteView enc
   offer.chunk_index = static_cast<std::uint16_t>(chunk_index);
   offer.data = encoded_alert.substr(chunk_index * kChunkBytes, kChunkBytes);
   if (is_universal_alert(encoded_alert)) return send_datagram(context_, host, std::move(offer));
-  return send_datagram(context_, host, ExtendedChunk{std::move(offer)});
+  if (get_alert_version(encoded_alert) == 3)
+    return send_datagram(context_, host, Version3Chunk{std::move(offer)});
+  return send_datagram(context_, host, NewerChunk{std::move(offer)});
 }
 
 void Uploader::send_reply(HostIndex requester, const Datagram& datagram) {

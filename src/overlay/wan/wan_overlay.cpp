@@ -85,9 +85,9 @@ IndexHash WanOverlay::hash_verified_claims() {
   return compute_index_hash(encoding);
 }
 
-ServiceMask WanOverlay::catch_up_with(HostIndex witness, const AlertDigest& digest,
-                                      ServiceMask services) {
-  if (!context_.settings.is_flooding_enabled || witness == context_.self) return 0;
+PendingServices WanOverlay::catch_up_with(HostIndex witness, const AlertDigest& digest,
+                                          ServiceMask services) {
+  if (!context_.settings.is_flooding_enabled || witness == context_.self) return {0, 0};
   return reconciler.catch_up_with(witness, digest, services);
 }
 

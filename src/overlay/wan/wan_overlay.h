@@ -23,10 +23,9 @@ class WanOverlay {
   [[nodiscard]] bool has_backlog() const { return uploader_.has_backlog(); }
   // Also covers this host's builds, because a host of another build need not hold an alert.
   [[nodiscard]] IndexHash hash_verified_claims();
-  // Returns those of `services` for which a witness's digest may cover an alert without a verdict.
-  // It fetches such alerts while the calls continue.
-  [[nodiscard]] ServiceMask catch_up_with(HostIndex witness, const AlertDigest& digest,
-                                          ServiceMask services);
+  // Fetches the alerts for `services` that a witness's digest covers, while the calls continue.
+  [[nodiscard]] PendingServices catch_up_with(HostIndex witness, const AlertDigest& digest,
+                                              ServiceMask services);
 
  private:
   // Whether `sender` may send this host a chunk now.
