@@ -2,7 +2,7 @@
 
 A scenario exits with 0 if its promise holds, 1 if the bug shows and 2 if its set-up failed. Run one
 alone from the root of the checkout; `--control` leaves its trigger out. Some bugs are races or need
-an overload, so a scenario that holds once proves nothing.
+an overload, so a promise counts as kept only if it holds on each of CORE_COUNTS.
 """
 
 import contextlib
@@ -20,7 +20,7 @@ SCENARIO_DIRECTORY = Path(__file__).with_name("scenarios")
 SCENARIO_NAMES = sorted(
     path.stem for path in SCENARIO_DIRECTORY.glob("*.py") if not path.stem.endswith("_common")
 )
-CORE_COUNT = 4
+CORE_COUNTS = (4, 2, 1, 1)
 TIMEOUT_SECONDS = 300
 NAMESPACE_SETUP = (
     "ip link set lo up && mkdir -p /run/tocsin && mount -t tmpfs -o mode=755 tmpfs /run/tocsin"
@@ -28,20 +28,16 @@ NAMESPACE_SETUP = (
 )
 
 
-def select_cores():
+def select_cores(core_count):
     """Return cores that no other worker of pytest-xdist uses."""
     cores = sorted(os.sched_getaffinity(0))
-    offset = CORE_COUNT * int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
-    return ",".join(map(str, cores[offset : offset + CORE_COUNT] or cores))
+    worker_index = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
+    return ",".join(map(str, (cores[max(CORE_COUNTS) * worker_index :] or cores)[:core_count]))
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="the scenarios mount file systems and change users")
-@pytest.mark.xfail(raises=AssertionError, reason="see Known issues in README.md")
-@pytest.mark.parametrize("name", SCENARIO_NAMES)
-def test_promise_holds(name, tmp_path):
-    command = ["taskset", "-c", select_cores(), "unshare", "--net", "--mount"]
+def run_scenario(name, core_count, log_path):
+    command = ["taskset", "-c", select_cores(core_count), "unshare", "--net", "--mount"]
     command += ["sh", "-c", NAMESPACE_SETUP, "sh", sys.executable, "-B"]
-    log_path = tmp_path / "output.log"
     with log_path.open("wb") as log:
         process = subprocess.Popen(
             [*command, SCENARIO_DIRECTORY / f"{name}.py"],
@@ -57,5 +53,13 @@ def test_promise_holds(name, tmp_path):
         os.killpg(process.pid, signal.SIGKILL)
     output = log_path.read_text(errors="replace")[-2000:]
     if process.wait() not in (0, 1):
-        pytest.skip(f"the set-up failed: {output}")
+        raise RuntimeError(f"the set-up failed with core_count={core_count}: {output}")
     assert process.returncode == 0, output
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="the scenarios mount file systems and change users")
+@pytest.mark.xfail(raises=AssertionError, reason="see Known issues in README.md")
+@pytest.mark.parametrize("name", SCENARIO_NAMES)
+def test_promise_holds(name, tmp_path):
+    for core_count in CORE_COUNTS:
+        run_scenario(name, core_count, tmp_path / "output.log")
