@@ -14,6 +14,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The agent on {{ $labels.instance }} does not answer, so its gates are closed."
+      - alert: TocsinHostSilent
+        expr: up == 0 and on(instance, job) last_over_time(tocsin_up[7d]) >= 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "The host {{ $labels.instance }} or its exporter does not answer."
       - alert: TocsinServiceNotServing
         expr: tocsin_service_serving == 0
         for: 30s

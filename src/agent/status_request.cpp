@@ -62,6 +62,11 @@ std::string find_service_listener_fault(const ProtectedService& service,
                              start ? start->routes : std::vector<BackendRoute>());
 }
 
+// A guard or supervisor outlives the upgrade of its agent.
+std::string describe_version(const std::string& version) {
+  return version.empty() ? "0.5.0 or older" : version;
+}
+
 Json describe_service(const ProtectedService& service, const GuardServiceStatus& guard) {
   const GuardServiceSettings& settings = service.get_config().guard;
   const WorkerPoolStatus pool = service.get_pool_status();
@@ -104,6 +109,7 @@ Json describe_service(const ProtectedService& service, const GuardServiceStatus&
       {"worker_failure_count", pool.worker_failure_count},
       {"sandbox_jobs", describe_sandbox_jobs(pool)},
       {"detector", describe_detector(service.get_detector())},
+      {"guard_version", describe_version(guard.version)},
       {"guard", describe_guard(guard)}};
   const DetectorHealth health = get_detector_health(service);
   description["replay_sample_count"] = health.sample_count;
@@ -116,6 +122,7 @@ Json describe_service(const ProtectedService& service, const GuardServiceStatus&
   if (start) {
     description.update({{"build_id", start->build_id.to_hex()},
                         {"backend", to_string(start->backend)},
+                        {"monitor_version", describe_version(start->monitor_version)},
                         {"pid", start->process_id}});
   }
   return description;
@@ -284,6 +291,14 @@ std::vector<std::string> list_service_warnings(const Agent& agent, const Protect
           fmt::format("service={} {}: {}", service.get_config().name, condition, reason));
   };
   const WorkerPoolStatus pool = service.get_pool_status();
+  if (guard.version != TOCSIN_VERSION)
+    add_warning("has a guard of another version, until tocsin-guard restarts",
+                describe_version(guard.version));
+  if (const auto& start = service.get_last_start();
+      start && start->monitor_version != TOCSIN_VERSION) {
+    add_warning("is monitored by another version, until it restarts",
+                describe_version(start->monitor_version));
+  }
   add_warning("is not running", service.get_stop_reason());
   add_warning("CANNOT BE VERIFIED, so no alert protects it", pool.error);
   add_warning("screens all input because a variant passed its filter",

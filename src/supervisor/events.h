@@ -24,6 +24,7 @@ struct RunningService {
   // False under a supervisor of version 0.3.0, which can outlive the upgrade of its agent.
   bool accepts_filter_updates = true;
   std::vector<BackendRoute> routes;
+  std::string monitor_version = TOCSIN_VERSION;  // Of the reporting process. Empty before 0.6.0.
 };
 
 // A task of the live service faulted or aborted. A fault from which its handler recovers is not

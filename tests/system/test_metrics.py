@@ -49,6 +49,27 @@ def test_agent_supplies_every_metric_that_is_defined_or_used_in_a_rule(create_cl
     assert set(re.findall(r"^tocsin_(\w+)", metrics, re.MULTILINE)) == defined_names
 
 
+def test_rule_fires_for_a_dead_exporter_but_not_for_another_target(tmp_path):
+    series = {
+        'up{instance="a",job="j"}': "1 1 0x10",
+        'tocsin_up{instance="a",job="j"}': "1 1 stale",
+        'up{instance="b",job="j"}': "1 1 0x10",
+    }
+    alert = {
+        "exp_labels": {"instance": "a", "job": "j", "severity": "critical"},
+        "exp_annotations": {"summary": "The host a or its exporter does not answer."},
+    }
+    test = {
+        "interval": "1m",
+        "input_series": [{"series": name, "values": values} for name, values in series.items()],
+        "alert_rule_test": [
+            {"eval_time": "10m", "alertname": "TocsinHostSilent", "exp_alerts": [alert]}
+        ],
+    }
+    (tmp_path / "test").write_text(json.dumps({"rule_files": [str(RULES_PATH)], "tests": [test]}))
+    subprocess.run(["promtool", "test", "rules", tmp_path / "test"], check=True)
+
+
 def test_dashboard_has_valid_queries_of_existing_metrics(create_cluster, tmp_path):
     dashboard = json.loads((ROOT_DIRECTORY / "packaging/grafana-dashboard.json").read_text())
     queries = [target["expr"] for panel in dashboard["panels"] for target in panel["targets"]]

@@ -83,7 +83,8 @@ struct GuardServiceStatus {
   std::string name;
   GateState gate = GateState::Starting;
   bool has_backend = false;
-  std::string listen_error;  // Not empty while the public port cannot be opened.
+  std::string version = TOCSIN_VERSION;  // Of the guard. Empty before 0.6.0.
+  std::string listen_error;              // Not empty while the public port cannot be opened.
   std::uint64_t open_session_count = 0;
   std::uint64_t waiting_session_count = 0;    // For the gate or the back end.
   std::uint64_t screening_session_count = 0;  // Queued or being screened.

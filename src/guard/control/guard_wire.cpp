@@ -200,6 +200,7 @@ guard_wire::ServiceStatus encode_message(const GuardServiceStatus& status) {
   message.set_name(status.name);
   message.set_gate(static_cast<std::uint32_t>(status.gate));
   message.set_is_backend_set(status.has_backend);
+  message.set_version(status.version);
   message.set_listen_error(status.listen_error);
   message.set_open_session_count(status.open_session_count);
   message.set_waiting_session_count(status.waiting_session_count);
@@ -219,6 +220,7 @@ GuardServiceStatus decode_message(const guard_wire::ServiceStatus& message) {
   GuardServiceStatus status{.name = escape_bytes(message.name()),
                             .gate = static_cast<GateState>(gate),
                             .has_backend = message.is_backend_set(),
+                            .version = escape_bytes(message.version()),
                             .listen_error = escape_bytes(message.listen_error(), 512),
                             .open_session_count = message.open_session_count(),
                             .waiting_session_count = message.waiting_session_count(),

@@ -81,6 +81,7 @@ struct EventEncoder {
     *ready.mutable_spec() = encode_replica_spec(service.replica_spec, descriptors);
     ready.set_backend_address(service.backend.address);
     ready.set_backend_port(service.backend.port);
+    ready.set_version(service.monitor_version);
     ready.set_accepts_filter_updates(service.accepts_filter_updates);
     for (const BackendRoute& route : service.routes) {
       wire::Route& entry = *ready.add_routes();
@@ -165,9 +166,10 @@ Result<ServiceEvent> decode_ready(const wire::Ready& ready, int process_id,
                       static_cast<std::uint16_t>(route.listener_port()), route.is_dual_stack(),
                       route.is_public(), route.is_closed(), route.is_connected()});
   }
-  return RunningService{build_id,         std::move(spec), backend,
-                        process_id,       build_flag,      ready.accepts_filter_updates(),
-                        std::move(routes)};
+  return RunningService{build_id,          std::move(spec),
+                        backend,           process_id,
+                        build_flag,        ready.accepts_filter_updates(),
+                        std::move(routes), escape_bytes(ready.version())};
 }
 
 Result<ServiceEvent> decode_crash(const wire::Crash& message, ServiceCrash crash) {
