@@ -118,8 +118,13 @@ bool resembles_credential(const Session& messages, const RequestValue& value) {
   const std::size_t delimited_begin = range.begin - std::min<std::size_t>(range.begin, 1);
   const bool is_binary = !std::ranges::all_of(
       message.substr(delimited_begin, range.end + 1 - delimited_begin), is_text_byte);
-  const auto filler_count = std::ranges::count_if(
-      text, [](char byte) { return !is_word_byte(byte) || kFillers.find(byte) != ByteView::npos; });
+  std::ptrdiff_t filler_count = 0;  // A repeated byte is the attacker's own filler.
+  for (std::size_t offset = 0; offset < text.size(); ++offset) {
+    const char byte = text[offset];
+    const bool is_repeated = offset > 0 && byte == text[offset - 1];
+    filler_count +=
+        is_repeated || !is_word_byte(byte) || kFillers.find(byte) != ByteView::npos ? 1 : 0;
+  }
   return !value.is_keyword && range.size() <= kMaxUnlabelledCredentialBytes &&
          3 * filler_count < 2 * std::ssize(text) &&
          parse_decimal(text).value_or(UINT64_MAX) > count_session_bytes(messages) &&
