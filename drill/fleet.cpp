@@ -28,8 +28,9 @@ constexpr std::string_view kLogFileName = "output.log";
 
 bool is_recorded(const Json& event) {
   static const std::set<std::string> names = {
-      "service_started", "service_crashed", "alert_raised",   "alert_verified", "filter_derived",
-      "filter_enforced", "filter_saved",    "filter_unsaved", "gate_opened",    "gate_closed"};
+      "execution_filter_hit", "service_started", "service_crashed", "alert_raised",
+      "alert_verified",       "filter_derived",  "filter_enforced", "filter_saved",
+      "filter_unsaved",       "gate_opened",     "gate_closed"};
   return names.contains(event.value("event", ""));
 }
 

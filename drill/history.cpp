@@ -58,7 +58,11 @@ bool apply_host_event(FleetHistory& history, HostHistory& host, const std::strin
                       const Json& event) {
   const UnixTime time = get_event_time(event);
   if (event.contains("is_agent_event")) host.last_agent_event_time = time;
-  if (event.contains("filter_id")) {
+  // A trigger that was forwarded before the alert can reach the service after its patch. That ends
+  // the process as a crash would have, and is subject to the same limit.
+  if (name == "execution_filter_hit") {
+    if (event.at("action") == "ended_process") host.outages.push_back({time});
+  } else if (event.contains("filter_id")) {
     apply_bug_event(history, host, name, event);
   } else if (name == "trigger_sent") {
     apply_trigger(history, host, event);

@@ -202,6 +202,21 @@ TEST_F(DrillReport, fails_when_a_trigger_passes_a_saved_filter) {
   EXPECT_THAT(list_failures(), Contains("host-1 was infected after it saved its filter"));
 }
 
+TEST_F(DrillReport, counts_a_hit_of_an_execution_filter_as_a_crash) {
+  const Json hit{{"filter_id", "bug"}, {"action", "ended_process"}};
+  add_event(1, 1030ms, "trigger_sent", {{"bug_index", 0}, {"causes_crash", true}});
+  add_event(1, 1060ms, "execution_filter_hit", hit);
+  add_event(
+      1, 1061ms, "benign_failed",
+      {{"sent_unix_ns", to_local_time(1, 1040ms)}, {"has_wrong_reply", false}, {"error", "reset"}});
+  add_event(1, 1070ms, "service_started");
+  EXPECT_TRUE(list_failures().empty());
+
+  add_event(1, 2000ms, "trigger_sent", {{"bug_index", 0}, {"causes_crash", true}});
+  add_event(1, 2001ms, "execution_filter_hit", hit);
+  EXPECT_THAT(list_failures(), Contains(HasSubstr("host-1 has crash_count=2")));
+}
+
 TEST_F(DrillReport, fails_when_a_host_has_a_filter_for_another_bug) {
   add_event(1, 2s, "filter_enforced", {{"filter_id", "forged"}});
   EXPECT_THAT(list_failures(), Contains("host-1 has a filter for no triggered bug"));
