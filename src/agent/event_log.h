@@ -13,7 +13,8 @@ namespace tocsin {
 // and a failed write loses the event and nothing else. Not thread-safe.
 class EventLog {
  public:
-  // At this size the file is renamed to PATH.1, which replaces the previous one.
+  // At this size the file is renamed to PATH.1. The previous PATH.1 is appended to PATH.2 without
+  // the events that an attacker can repeat, and a full PATH.2 replaces PATH.3.
   static constexpr std::size_t kMaxFileBytes = std::size_t{16} << 20;
 
   using Observer = std::function<void(const nlohmann::json& event)>;
