@@ -22,7 +22,6 @@ struct RunProbes {
 struct RunLimits {
   Duration cpu_limit{};   // Exceeding it ends the run with LimitExceeded.
   Duration work_limit{};  // On CPU time plus sleep. Exceeding it ends the run with Timeout.
-  bool use_low_priority = false;
   std::optional<Duration> stall_limit;  // Like work_limit, on CPU time without a sign of progress.
   bool limits_sleep = false;  // A sleep beyond replay_timeout ends the run with LimitExceeded.
   // On Linux, a task that sleeps this long, or for replay_timeout, counts as idle.

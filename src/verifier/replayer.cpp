@@ -35,11 +35,10 @@ Result<ReplayOutcome> Replayer::replay_script(const ReplayScript& script, RunPro
     return limit + std::min(allowance, Duration::max() - limit);
   };
   RunLimits limits{std::min(extend_limit(budget.native_cpu_limit), max_cpu_limit),
-                   extend_limit(budget.work_limit), settings_.use_low_priority};
+                   extend_limit(budget.work_limit)};
   limits.limits_sleep = settings_.is_check;
-  // At low priority the run could starve, and the next attempt has normal priority.
-  limits.extends_timeout = settings_.is_check && !settings_.use_low_priority &&
-                           settings_.budget_level + 1 == kReplayBudgets.size();
+  limits.extends_timeout =
+      settings_.is_check && settings_.budget_level + 1 == kReplayBudgets.size();
   if (is_first_check()) limits.min_skipped_sleep = limits.work_limit;
   if (is_first_check() && !probes.watch && !runs_helpers_) {
     limits.stall_limit = get_stall_limit(backend_.get_profile().probe_cpu_time,

@@ -15,7 +15,6 @@ namespace tocsin {
 struct ReplaySettings {
   std::size_t budget_level = 0;  // Index into kReplayBudgets.
   bool use_tracing = true;
-  bool use_low_priority = false;
   bool is_check = false;
 };
 

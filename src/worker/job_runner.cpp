@@ -45,8 +45,7 @@ void JobRunner::run_job(const worker_protocol::Job& job) {
 Result<JobRunner::Report> JobRunner::dispatch_job(const worker_protocol::Job& job) {
   if (job.budget_level() >= kReplayBudgets.size())
     return make_error("budget_level={} is unknown", job.budget_level());
-  replayer_.begin_job(
-      {job.budget_level(), job.use_tracing(), job.use_low_priority(), job.has_check()});
+  replayer_.begin_job({job.budget_level(), job.use_tracing(), job.has_check()});
   for (const worker_protocol::Bug& message : job.new_known_bugs()) {
     TOCSIN_ASSIGN_OR_RETURN(bug, decode_bug(message));
     known_bugs_.insert(std::move(bug));

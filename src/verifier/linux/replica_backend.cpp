@@ -27,7 +27,6 @@ Result<ReplayOutcome> ReplicaBackend::replay_script(const ReplayScript& script,
                                                     const RunProbes& probes,
                                                     const RunLimits& limits) {
   ReplayOptions options;
-  options.use_low_priority = limits.use_low_priority;
   options.cpu_limit = limits.cpu_limit;
   options.work_limit = limits.work_limit;
   options.stall_limit = limits.stall_limit;

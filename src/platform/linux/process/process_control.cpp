@@ -89,8 +89,6 @@ void detach_from_terminal() {
   if (terminal.is_valid()) ioctl(terminal.get(), TIOCNOTTY);
 }
 
-void lower_task_priority(int task_id) { setpriority(PRIO_PROCESS, task_id, 19); }
-
 void reap_children_automatically() { std::signal(SIGCHLD, SIG_IGN); }
 
 void wait_for_all_children() {

@@ -42,8 +42,6 @@ void start_process_group(int process_id);
 // Detaches the caller from its process group and its controlling terminal. Unlike setsid, this
 // creates no scheduler autogroup, which would change the caller's share of the CPU.
 void detach_from_terminal();
-// Sets the nice value of one task to 19.
-void lower_task_priority(int task_id);
 // Has the kernel reap the caller's children as they exit.
 void reap_children_automatically();
 // For PID 1 only: kills every other process of its PID namespace and waits for them.

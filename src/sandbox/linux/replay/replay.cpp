@@ -72,8 +72,6 @@ class Replay final : public InputSource {
     if (checkpoint_ != nullptr) {
       if (watcher_) checkpoint_->note_watchpoints();
       if (handler_ != nullptr || assumed_program_) checkpoint_->note_external_writes();
-      // An unprivileged process cannot raise its priority again.
-      if (options_.use_low_priority) checkpoint_->invalidate();
     }
     const ReplayConditions& conditions = options_.conditions;
     if (conditions.records_stub_requests) {
@@ -87,7 +85,6 @@ class Replay final : public InputSource {
       checkpoint_->invalidate();
     TOCSIN_RETURN_IF_ERROR(feeder_.start_first_step());
     for (const int task_id : frozen_ids) {
-      if (options_.use_low_priority) lower_task_priority(task_id);
       if (!outcome_) handle_event({task_id, TaskEventKind::Interrupted});
     }
     while (!outcome_) run_iteration();

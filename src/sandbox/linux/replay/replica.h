@@ -70,7 +70,6 @@ enum class ReplicaUse : std::uint8_t {
 
 struct ReplayOptions {
   bool half_close = true;  // TCP: send FIN once the last message is consumed, and wait again.
-  bool use_low_priority = false;      // Runs the service at nice 19.
   std::optional<Duration> timeout;    // Replaces ReplicaLimits::replay_timeout.
   std::optional<Duration> cpu_limit;  // Replaces ReplicaLimits::replay_cpu_limit.
   // Ends the replay with Timeout once the service's CPU time and the time that it spends sleeping
