@@ -39,6 +39,7 @@ void schedule_heap_release(asio::steady_timer& timer) {
 
 Result<> run_agent(const Config& config) {
   raise_descriptor_limit();
+  withhold_priority_privilege();
   configure_compact_heap();
   ignore_write_signals();
   const NonblockingLogger logger;

@@ -65,6 +65,7 @@ void HostResources::poll_resources() {
   poll_time_ = TimePoint::max();
   const TimePoint current_time = get_current_time();
   enforce_own_quota(current_time);
+  update_group_priority(current_time);
   available_bytes_ = read_available_memory();
   // A handler may destroy any reservation.
   std::vector<std::weak_ptr<ReplicaReservation>> changed_reservations;
@@ -103,12 +104,29 @@ void HostResources::enforce_own_quota(TimePoint current_time) {
 }
 
 bool HostResources::try_take_urgent_slice() {
-  return can_raise_priority_ &&
-         helper_quota_.try_take_tokens(get_current_time(), count_tokens(kUrgentSlice));
+  const TimePoint current_time = get_current_time();
+  if (!can_raise_priority_ ||
+      !helper_quota_.try_take_tokens(current_time, count_tokens(kUrgentSlice)))
+    return false;
+  slice_end_time_ = current_time + kUrgentSlice;
+  update_group_priority(current_time);
+  return true;
 }
 
 void HostResources::return_urgent_time(Duration unused_duration) {
-  helper_quota_.take_tokens(get_current_time(), -count_tokens(unused_duration));
+  slice_end_time_ = get_current_time();
+  helper_quota_.take_tokens(slice_end_time_, -count_tokens(unused_duration));
+  update_group_priority(slice_end_time_);
+}
+
+// The group also holds the screeners and `command` services, so it is raised only during a slice.
+void HostResources::update_group_priority(TimePoint current_time) {
+  const CpuPriority priority =
+      current_time < slice_end_time_ ? CpuPriority::Urgent : CpuPriority::Normal;
+  if (!can_raise_priority_) return;
+  if (group_priority_ != priority)
+    group_priority_ = set_group_priority(priority) ? std::optional(priority) : std::nullopt;
+  if (group_priority_ != CpuPriority::Normal) schedule_rebalance(kUrgentSlice);
 }
 
 void HostResources::report_failed_check(Shortage suspected_shortage, const std::string& service) {

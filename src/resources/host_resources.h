@@ -69,6 +69,7 @@ class HostResources : public asio::execution_context::service {
   void shutdown() override {}
   void poll_resources();
   void enforce_own_quota(TimePoint current_time);
+  void update_group_priority(TimePoint current_time);
   void review_shortages(TimePoint current_time);
 
   ReplicaBudget budget_{read_helper_memory};
@@ -79,6 +80,8 @@ class HostResources : public asio::execution_context::service {
 
   bool can_raise_priority_ = false;
   CpuPriority own_priority_ = CpuPriority::Normal;
+  std::optional<CpuPriority> group_priority_;  // A killed agent may have left it raised.
+  TimePoint slice_end_time_;                   // Of the latest urgent slice.
   Duration own_cpu_time_{};
   CpuQuota own_quota_;
   CpuQuota helper_quota_;

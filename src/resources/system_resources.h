@@ -26,6 +26,13 @@ void maximize_oom_score();
 bool set_thread_priority(CpuPriority priority);
 // The same for every existing thread of the calling process.
 bool set_process_priority(CpuPriority priority);
+// Nice values rank only the tasks of one scheduling group. This gives the caller's group the weight
+// of Urgent or Normal, if the group is its own: the autogroup of a session that it leads, and the
+// cgroup whose cpu.weight file TOCSIN_CPU_WEIGHT_FILE names. Returns false if the kernel's rate
+// limit requires another attempt.
+[[nodiscard]] bool set_group_priority(CpuPriority priority);
+// Keeps an ambient CAP_SYS_NICE from the programs that the calling thread starts.
+void withhold_priority_privilege();
 // Without the privilege for Urgent, a helper's priority can only decrease.
 void set_helper_priority(int process_id, CpuPriority priority);
 // The CPU time of the calling process, without its children.

@@ -24,9 +24,11 @@ constexpr Duration kMaxSpawnBackoff = 30s;
 // A backlog of this many screening jobs starts another worker without waiting for scale_up_delay.
 constexpr std::size_t kScreeningBacklogCount = 4;
 // On a host with no free core, these multiples of scale_up_delay pass before a job starts another
-// worker, and before a check that exceeded its first budget, which is usually a forgery, continues.
+// worker, and before a check that exceeded its first budget continues. The latter applies only
+// within kForgeryLifetime of a refutation, when that check is usually a forgery too.
 constexpr int kSaturatedDelayFactor = 100;
 constexpr int kSlowCheckDelayFactor = 50;
+constexpr Duration kForgeryLifetime = 1min;
 
 // Adjusts an inconclusive job for its next attempt. Returns false if it gets none.
 bool prepare_retry(Job& job, bool has_exceeded_budget, bool is_worker_lost) {
@@ -75,7 +77,8 @@ void JobScheduler::enqueue_job(Job job) {
 }
 
 TimePoint JobScheduler::defer_slow_checks(TimePoint current_time) {
-  const bool should_defer = queue_.has_waiting_slow_check() && is_cpu_saturated();
+  const bool should_defer =
+      queue_.has_waiting_slow_check() && current_time < forgery_expiry_time_ && is_cpu_saturated();
   queue_.set_slow_check_cutoff(should_defer
                                    ? current_time - kSlowCheckDelayFactor * options_.scale_up_delay
                                    : TimePoint::max());
@@ -299,6 +302,8 @@ void JobScheduler::handle_report(Worker& worker, WorkerReport report) {
   JobCounters& counters = status_.counters.at(static_cast<std::size_t>(job.kind));
   counters.native_run_count += report.native_run_count;
   counters.traced_run_count += report.traced_run_count;
+  if (job.kind == JobKind::Check && report.result.check.verdict == Verdict::Refuted)
+    forgery_expiry_time_ = get_current_time() + kForgeryLifetime;
   if (report.native_run_count > 0) replica_error_ = report.replica_error;
   if (!report.tracing_error.empty() ||
       (report.traced_run_count > 0 && report.result.check.verdict != Verdict::Inconclusive)) {

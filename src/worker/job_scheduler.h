@@ -72,6 +72,7 @@ class JobScheduler : public std::enable_shared_from_this<JobScheduler> {
   asio::steady_timer timer_;
   TimePoint wake_time_ = TimePoint::max();
   TimePoint next_spawn_time_;
+  TimePoint forgery_expiry_time_;
   Duration spawn_backoff_{};
   std::vector<Bug> known_bugs_;
   std::vector<std::uint32_t> sorted_bug_indices_;  // Into known_bugs_.

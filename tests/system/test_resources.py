@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import signal
 import subprocess
 from pathlib import Path
 
@@ -160,6 +161,32 @@ def test_retry_finishes_beside_busy_processes(create_cluster):
         wait_until(has_proof)
     # A replica at nice 19 would get under 1% of the core.
     assert max(nice_values) <= os.getpriority(os.PRIO_PROCESS, 0) + 5
+
+
+def test_agent_raises_its_own_scheduling_groups_only_during_a_check(create_cluster, tmp_path):
+    weight_path = tmp_path / "cpu.weight"
+    weight_path.write_text("1000\n")  # As a killed agent can leave it.
+    wrapper = ["env", f"TOCSIN_CPU_WEIGHT_FILE={weight_path}", "setsid"]
+    host, origin = start_hosts(create_cluster, wrapper)
+    if not host.get_status()["resources"]["can_raise_priority"]:
+        pytest.skip("the agent cannot raise its priority")
+    autogroup_path = Path(f"/proc/{host.process.pid}/autogroup")
+
+    def has_weight(weight, nice_value):
+        return weight_path.read_text() == f"{weight}\n" and (
+            not autogroup_path.exists() or autogroup_path.read_text().endswith(f" {nice_value}\n")
+        )
+
+    wait_until(lambda: has_weight(100, 0))
+    weight_time = weight_path.stat().st_mtime_ns
+    # The check of a stopped worker lasts until the quota has been used up.
+    worker_pid = list_helper_pids(host, "tocsin-worker")[0]
+    os.kill(worker_pid, signal.SIGSTOP)
+    send_request(origin, b"COPY " + OVERFLOW)
+    wait_until(lambda: weight_path.stat().st_mtime_ns != weight_time)
+    wait_until(lambda: has_weight(100, 0) and list_nice_values([worker_pid]) == {0})
+    os.kill(worker_pid, signal.SIGCONT)
+    host.wait_for_filter_count(1)
 
 
 def test_service_runs_between_the_lease_and_screening(create_cluster):

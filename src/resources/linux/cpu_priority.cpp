@@ -1,9 +1,14 @@
+#include <fcntl.h>
+#include <linux/capability.h>
 #include <sched.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
+#include <cerrno>
+#include <cstdlib>
 
 #include "platform/linux/process/procfs.h"
 #include "resources/linux/process_tree.h"
@@ -37,6 +42,18 @@ bool set_task_priority(int thread_id, CpuPriority priority) {
          setpriority(PRIO_PROCESS, thread_id, get_nice_value(priority)) == 0;
 }
 
+// Another weight is the operator's choice.
+void set_cgroup_weight(CpuPriority priority) {
+  constexpr ByteView kNormalWeight = "100\n";
+  constexpr ByteView kUrgentWeight = "1000\n";
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): no thread changes the environment.
+  const char* path = std::getenv("TOCSIN_CPU_WEIGHT_FILE");
+  const bool is_urgent = priority == CpuPriority::Urgent;
+  if (path != nullptr &&
+      read_file(path).value_or("") == (is_urgent ? kNormalWeight : kUrgentWeight))
+    std::ignore = write_file(path, is_urgent ? kUrgentWeight : kNormalWeight);
+}
+
 }  // namespace
 
 bool set_thread_priority(CpuPriority priority) { return set_task_priority(0, priority); }
@@ -45,6 +62,19 @@ bool set_process_priority(CpuPriority priority) {
   return std::ranges::count_if(list_thread_ids(getpid()), [&](int thread_id) {
            return set_task_priority(thread_id, priority);
          }) > 0;
+}
+
+bool set_group_priority(CpuPriority priority) {
+  set_cgroup_weight(priority);
+  if (getsid(0) != getpid()) return true;
+  // sched(7). Without CAP_SYS_ADMIN, the whole machine may write such a file once in 100 ms.
+  const FileDescriptor file(open("/proc/self/autogroup", O_WRONLY | O_CLOEXEC));
+  const std::string text = std::to_string(get_nice_value(priority));
+  return !file.is_valid() || write(file.get(), text.data(), text.size()) >= 0 || errno != EAGAIN;
+}
+
+void withhold_priority_privilege() {
+  prctl(PR_CAP_AMBIENT, PR_CAP_AMBIENT_LOWER, CAP_SYS_NICE, 0, 0);
 }
 
 // The helper, its confined child and each sandbox of that child lead a process group, which no task

@@ -8,6 +8,8 @@ std::uint64_t read_helper_memory(int /*process_id*/) { return 0; }
 void maximize_oom_score() {}
 bool set_thread_priority(CpuPriority /*priority*/) { return false; }
 bool set_process_priority(CpuPriority /*priority*/) { return false; }
+bool set_group_priority(CpuPriority /*priority*/) { return true; }
+void withhold_priority_privilege() {}
 void set_helper_priority(int /*process_id*/, CpuPriority /*priority*/) {}
 Duration read_own_cpu_time() { return {}; }
 
