@@ -65,6 +65,15 @@ def test_socket_that_probed_a_port_gets_no_client(cluster, sockets, protocol):
         assert fetch_reply("127.0.0.1", ports[listener_index], protocol=protocol) == address
 
 
+@pytest.mark.parametrize("addresses", [["::1", "::"], ["127.0.0.1", "0.0.0.0"]], ids=["6", "4"])
+def test_service_binds_two_addresses_that_it_has_probed(cluster, addresses):
+    probes = [(0, f"{address},closed") for address in addresses]
+    port, _ = start_service(cluster, probes + [(0, address) for address in addresses])
+    wait_until(lambda: fetch_reply("127.0.0.3", port) == addresses[1])
+    assert fetch_reply(addresses[0], port) == addresses[0]
+    assert not cluster.hosts[0].read_events("service_stopped")
+
+
 @pytest.mark.parametrize(
     "addresses, protocol, expected_replies",
     [

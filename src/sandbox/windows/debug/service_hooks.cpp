@@ -251,38 +251,37 @@ std::optional<Endpoint> ServiceHooks::find_socket_endpoint(std::size_t listener_
   return get_endpoint(listener_index);
 }
 
-// ::1 is the only IPv6 loopback address. If another address has taken it, `requested_address` gets
-// an IPv4-mapped one in 127.2.0.0/16.
-asio::ip::address ServiceHooks::assign_ipv6_address(const asio::ip::address& requested_address,
-                                                    const PortMapping& mapping) {
-  auto& addresses = assigned_ipv6_addresses_[mapping.private_port];
-  const auto index = static_cast<std::uint16_t>(addresses.size());
-  const auto [entry, is_new] =
-      addresses.try_emplace(requested_address, asio::ip::address_v6::loopback());
-  if (is_new && index > 0 &&
-      !open_listener(mapping.protocol, {entry->second, mapping.private_port})) {
-    entry->second =
-        asio::ip::make_address_v6(asio::ip::v4_mapped, asio::ip::address_v4(0x7f020000U | index));
-  }
-  return entry->second;
-}
-
-// An IPv4 address whose loopback address is taken by another one gets its own, in 127.1.0.0/16.
+// Each requested address gets a loopback address. If the socket of another one holds that at a
+// bind, it gets its own from then on: in 127.1.0.0/16, or for IPv6, where ::1 is the only loopback
+// address, an IPv4-mapped one in 127.2.0.0/16.
 asio::ip::address ServiceHooks::assign_address(const asio::ip::address& requested_address,
                                                const PortMapping& mapping) {
-  if (requested_address.is_v6()) return assign_ipv6_address(requested_address, mapping);
   asio::ip::address address =
       requested_address.is_loopback() ? requested_address : asio::ip::address_v4::loopback();
-  if (mapping != ports_.listeners.front() && requested_address.is_unspecified()) {
+  if (requested_address.is_v6()) {
+    address = asio::ip::address_v6::loopback();
+  } else if (mapping != ports_.listeners.front() && requested_address.is_unspecified()) {
     const auto first = to_socket_address(get_endpoint().value_or(Endpoint()));
     if (first && first->address().is_v4()) address = first->address();
   }
-  auto& addresses = assigned_addresses_[mapping.private_port];
-  const auto index = static_cast<std::uint16_t>(addresses.size());
-  const auto [entry, is_new] = addresses.try_emplace(requested_address, address);
-  if (is_new && index > 0 && !open_listener(mapping.protocol, {address, mapping.private_port}))
-    entry->second = asio::ip::address_v4(0x7f010000U | index);
-  return entry->second;
+  std::vector<AddressAssignment>& assignments = assignments_by_port_[mapping.private_port];
+  auto entry = std::ranges::find(assignments, requested_address, &AddressAssignment::requested);
+  if (entry == assignments.end()) entry = assignments.insert(entry, {requested_address, address});
+  const auto index = static_cast<std::uint16_t>(entry - assignments.begin());
+  const bool was_taken = std::ranges::any_of(assignments, [&](const AddressAssignment& other) {
+    return &other != &*entry && other.assigned == entry->assigned && other.is_latest_holder;
+  });
+  if (was_taken && !open_listener(mapping.protocol, {entry->assigned, mapping.private_port})) {
+    entry->assigned = asio::ip::address_v4(0x7f010000U | index);
+    if (requested_address.is_v6()) {
+      entry->assigned =
+          asio::ip::make_address_v6(asio::ip::v4_mapped, asio::ip::address_v4(0x7f020000U | index));
+    }
+  }
+  for (AddressAssignment& other : assignments) {
+    if (other.assigned == entry->assigned) other.is_latest_holder = &other == &*entry;
+  }
+  return entry->assigned;
 }
 
 void ServiceHooks::handle_process_creation(StoppedThread& thread) {

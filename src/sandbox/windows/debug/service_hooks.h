@@ -48,10 +48,14 @@ class ServiceHooks {
     DWORD thread_id = 0;  // Of the call to bind.
   };
 
+  struct AddressAssignment {
+    asio::ip::address requested;
+    asio::ip::address assigned;
+    bool is_latest_holder = false;  // No other requested address has been bound there since.
+  };
+
   [[nodiscard]] asio::ip::address assign_address(const asio::ip::address& requested_address,
                                                  const PortMapping& mapping);
-  [[nodiscard]] asio::ip::address assign_ipv6_address(const asio::ip::address& requested_address,
-                                                      const PortMapping& mapping);
   [[nodiscard]] const PortMapping* find_mapping(const SocketAddress& address,
                                                 std::uint64_t socket_type) const;
   [[nodiscard]] std::vector<BackendRoute> list_open_routes(const PortMapping& mapping) const;
@@ -68,9 +72,7 @@ class ServiceHooks {
   PortPlan ports_;
   ExecHandler on_exec_;
   std::function<void()> on_route_change_;
-  // By private port and requested address.
-  std::map<std::uint16_t, std::map<asio::ip::address, asio::ip::address>> assigned_addresses_;
-  decltype(assigned_addresses_) assigned_ipv6_addresses_;
+  std::map<std::uint16_t, std::vector<AddressAssignment>> assignments_by_port_;
   std::map<std::uint64_t, BoundSocket> bound_sockets_;  // Until they listen.
   // Those that have listened. A closed one keeps its position, in case it is opened again.
   std::vector<BoundSocket> sockets_;
