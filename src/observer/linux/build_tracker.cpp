@@ -9,6 +9,7 @@
 namespace tocsin {
 namespace {
 
+constexpr Duration kFileTimeResolution = std::chrono::milliseconds(10);
 constexpr Duration kRetryInterval = std::chrono::seconds(10);
 
 bool has_same_ports(const std::vector<BackendRoute>& first,
@@ -19,16 +20,21 @@ bool has_same_ports(const std::vector<BackendRoute>& first,
   return std::ranges::equal(first, second, {}, get_port, get_port);
 }
 
+// A new file in a directory of /etc may be one that the configuration includes. Of any other
+// directory only the identity counts.
+FileMetadata read_version(const std::string& path) {
+  const FileMetadata metadata = read_file_metadata(path);
+  if (!S_ISDIR(metadata.mode) || path.starts_with("/etc/")) return metadata;
+  return {metadata.device, metadata.inode};
+}
+
 // The paths whose change on disk gives the next start another spec.
 std::set<std::string> list_source_paths(const ReplicaSpec& spec) {
   std::set<std::string> paths;
   for (const auto& [path, file] : spec.files) {
     if (file.role != FileRole::Seed) paths.insert(path);
   }
-  for (const auto& [path, target] : spec.symlinks) {
-    if (!S_ISDIR(read_file_metadata(path).mode)) paths.insert(path);
-  }
-  // A new file in such a directory may be one that the configuration includes.
+  for (const auto& [path, target] : spec.symlinks) paths.insert(path);
   for (const auto& [path, mode] : spec.directory_modes) {
     if (!is_within_any_directory(path, spec.scratch_directories) && path.starts_with("/etc/"))
       paths.insert(path);
@@ -46,10 +52,17 @@ void BuildTracker::set_settings(const SupervisorSettings& settings) {
   settings_ = settings;
 }
 
-bool BuildTracker::has_changed_on_disk() const {
-  return std::ranges::any_of(disk_versions_, [](const auto& entry) {
-    return read_file_metadata(entry.first) != entry.second;
-  });
+bool BuildTracker::is_kept_code(const std::string& path) const {
+  const auto file = kept_files_.find(path);
+  return file != kept_files_.end() && file->second.role == FileRole::Code;
+}
+
+bool BuildTracker::has_read_changed_file(Cause cause) const {
+  return cause != Cause::Scan && std::ranges::any_of(disk_versions_, [&](const auto& entry) {
+           // A reload loads no code again.
+           return (cause != Cause::Reload || !is_kept_code(entry.first)) &&
+                  read_version(entry.first) != entry.second;
+         });
 }
 
 std::map<std::string, ReplicaFile> BuildTracker::open_new_code(const ServerSnapshot& server) const {
@@ -99,29 +112,26 @@ ReplicaSpec BuildTracker::describe_server(const ServerSnapshot& server) const {
 }
 
 void BuildTracker::follow_server(const ServerSnapshot& server, Cause cause) {
-  const bool has_same_command = launch_ &&
-                                launch_->command.program == server.launch.command.program &&
-                                launch_->command.arguments == server.launch.command.arguments;
-  // A recording in progress may have read a file before its change.
-  const bool is_outdated =
-      !has_same_command || (cause != Cause::Scan && (recording_ || has_changed_on_disk()));
-  const bool is_start = cause == Cause::Start || cause == Cause::RestartAfterCrash;
-  if (cause == Cause::Start || (is_start && is_outdated)) {
+  if (!recording_) cause = std::max(cause, std::exchange(deferred_cause_, Cause::Scan));
+  const ProgramInvocation& command = server.launch.command;
+  const bool is_outdated = !launch_ || launch_->command.program != command.program ||
+                           launch_->command.arguments != command.arguments ||
+                           has_read_changed_file(cause);
+  if (cause == Cause::Start || (cause == Cause::RestartAfterCrash && is_outdated))
     installation_time_ns_ = get_unix_time_ns() - (get_current_time() - server.start_time).count();
-  }
-  if (is_outdated) {
-    // A reload loads no code again.
-    std::erase_if(kept_files_, [&](const auto& entry) {
-      return is_start || entry.second.role != FileRole::Code;
-    });
-  } else if (recording_ && has_same_ports(listeners_, server.listeners)) {
+  const bool has_new_ports = !has_same_ports(listeners_, server.listeners);
+  // A recording runs to its end, so that a service that keeps crashing gets a build too.
+  if (recording_ && !is_outdated && !has_new_ports) {
+    deferred_cause_ = std::max(deferred_cause_, cause);
     return;
   }
+  std::erase_if(kept_files_, [&](const auto& entry) {
+    return is_outdated && (cause != Cause::Reload || entry.second.role != FileRole::Code);
+  });
   std::map<std::string, ReplicaFile> new_code = open_new_code(server);
-  if (!is_outdated && !has_new_settings_ && new_code.empty() && launch_ == server.launch &&
-      has_same_ports(listeners_, server.listeners) && get_current_time() < retry_time_) {
+  if (is_outdated || has_new_ports || !new_code.empty()) build_.reset();
+  if (build_ && !has_new_settings_ && launch_ == server.launch && get_current_time() < retry_time_)
     return;
-  }
   std::erase_if(disk_versions_,
                 [&](const auto& entry) { return !kept_files_.contains(entry.first); });
   for (auto& [path, file] : new_code) {
@@ -138,7 +148,7 @@ void BuildTracker::start_recording(ReplicaSpec spec, int server_id) {
   auto recorder = SpecRecorder::start(
       spec, {server_id, agent_identity_, settings_.private_paths, installation_time_ns_});
   if (!recorder) spec.setup_error = recorder.error().message;
-  recording_.emplace(Recording{std::move(spec), std::nullopt, get_unix_time_ns()});
+  recording_.emplace(Recording{std::move(spec), std::nullopt, get_unix_time_ns() - kFileTimeResolution.count()});
   if (!recorder) return finish_recording();
   recording_->recorder.emplace(std::move(*recorder));
 }
@@ -161,7 +171,8 @@ void BuildTracker::finish_recording() {
     if (file.role != FileRole::Seed) kept_files_[path] = file;
   }
   for (const std::string& path : list_source_paths(spec)) {
-    const FileMetadata metadata = read_file_metadata(path);
+    // The recorder may have read an earlier version of a file that is newer than its start.
+    const FileMetadata metadata = read_version(path);
     disk_versions_.try_emplace(
         path, metadata.change_time_ns < recording->start_time_ns ? metadata : FileMetadata());
   }

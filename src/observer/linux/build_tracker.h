@@ -44,10 +44,8 @@ class BuildTracker {
   // Call follow_server afterwards, because the server may have changed meanwhile.
   void finish_recording();
 
-  // Null during a recording, and before the first.
-  [[nodiscard]] std::shared_ptr<const Build> get_build() const {
-    return recording_ ? nullptr : build_;
-  }
+  // Null while a recording of other files or ports is in progress.
+  [[nodiscard]] const std::shared_ptr<const Build>& get_build() const { return build_; }
 
  private:
   using FileVersions = std::map<std::string, FileMetadata>;
@@ -61,7 +59,8 @@ class BuildTracker {
   // Returns the installed files that the server has mapped and the build lacks.
   [[nodiscard]] std::map<std::string, ReplicaFile> open_new_code(
       const ServerSnapshot& server) const;
-  [[nodiscard]] bool has_changed_on_disk() const;
+  [[nodiscard]] bool is_kept_code(const std::string& path) const;
+  [[nodiscard]] bool has_read_changed_file(Cause cause) const;
   void start_recording(ReplicaSpec spec, int server_id);
 
   UserIdentity agent_identity_;
@@ -74,6 +73,7 @@ class BuildTracker {
   // Of the files that the next recording keeps, and of their directories in /etc.
   FileVersions disk_versions_;
   std::map<std::string, ReplicaFile> kept_files_;
+  Cause deferred_cause_ = Cause::Scan;  // The strongest since recording_ started.
   bool has_new_settings_ = false;
   // Unix time. A crash does not advance it, because a client can cause one.
   std::int64_t installation_time_ns_ = 0;

@@ -203,18 +203,19 @@ class Observer {
     builds_.follow_server(snapshot, cause);
     if (const auto build = builds_.get_build()) {
       report_server({build, process.process_id, snapshot.listeners});
-    } else if (cause != Cause::Scan) {
+    } else if (cause >= Cause::RestartAfterCrash) {
       build_flag_.suspend();
     }
     return {};
   }
 
   void report_server(const Report& report) {
+    const auto build_flag = build_flag_.set_build(report.build->build_id);
     if (std::exchange(state_, report) == State(report)) return;
     filters_->set_build(report.build->spec);
     agent_.report_event(RunningService{report.build->build_id, report.build->spec,
                                        report.listeners.front().backend, report.process_id,
-                                       build_flag_.set_build(report.build->build_id),
+                                       build_flag,
                                        /*accepts_filter_updates=*/true, report.listeners});
   }
 

@@ -96,7 +96,7 @@ Result<> ReplicaSpecBuilder::add_file_with_dependencies(const Path& path) {
 
 Result<std::vector<Path>> ReplicaSpecBuilder::list_libraries(const Path& path,
                                                              const std::string& loader) const {
-  // The loader resolves the libraries as it would for a real start, and runs none of their code.
+  // The loader resolves the libraries as it would for a real start.
   TOCSIN_ASSIGN_OR_RETURN(output, create_memory_file(""));
   TOCSIN_ASSIGN_OR_RETURN(process, ChildProcess::spawn({{loader, "--list", path},
                                                         {{1, output.get()}, {2, output.get()}}}));
