@@ -110,6 +110,8 @@ class FilterCatalog {
   void record_hardening_proof(const AlertId& alert_id);
   // Call it whenever the replicas of the running build have changed.
   void discard_refutations();
+  // Call it before load_build, with the file names of that build.
+  void set_module_names(std::set<std::string> names) { module_names_ = std::move(names); }
   void set_replica_failure(bool has_failure);
   // The next load_build also inherits from former_names, and from each service outside
   // configured_names that has proofs on that build.
@@ -269,6 +271,7 @@ class FilterCatalog {
   bool has_replica_failure_ = false;
   std::set<std::string> configured_services_;
   std::set<std::string> former_names_;
+  std::set<std::string> module_names_;
   std::map<BugId, DisabledFilter> disablements_;
   std::map<BugId, std::int64_t> first_seen_unix_ms_;  // Of the bugs that have no record.
   std::function<bool(const BugId&)> suspension_rule_;

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "agent/filter_catalog.h"
+#include "common/text.h"
 
 namespace tocsin {
 namespace {
@@ -210,12 +211,16 @@ void FilterCatalog::set_replica_failure(bool has_failure) {
 
 // Every update demotes the filters of long-patched bugs again. While no replica can refute their
 // alerts, they must not keep the clients out. Nor must those of another name and another build,
-// whose service may only have had the same port.
+// whose service may only have had the same port, unless this build has the bug's modules too.
 bool FilterCatalog::needs_verifier(const BugId& bug_id, const InheritedFilter& inherited) const {
   if (!inherited.is_demoted() || is_disabled(bug_id) || records_.contains(bug_id)) return false;
   const auto is_retired = [this](const AlertId& id) { return retired_alert_ids_.contains(id); };
+  const auto has_module = [this](const std::string& location) {
+    return module_names_.contains(location.substr(0, location.rfind('+')));
+  };
   const bool may_be_unrelated =
-      inherited.key.service != service_ && inherited.key.build_id != build_id_;
+      inherited.key.service != service_ && inherited.key.build_id != build_id_ &&
+      !std::ranges::all_of(split_words(inherited.bug.code_location, ","), has_module);
   if (has_replica_failure_ &&
       (may_be_unrelated || std::ranges::all_of(inherited.demoted_alert_ids, is_retired)))
     return false;

@@ -135,6 +135,11 @@ void ProtectedService::serve_build(const RunningService& service) {
   last_start_ = service;
   if (is_new_build) {
     abandon_checks();
+    std::set<std::string> module_names;
+    const nlohmann::json build = service.replica_spec.describe_build();
+    for (const auto& path : build["files"])
+      module_names.insert(Path(path.get<std::string>()).filename().string());
+    catalog_.set_module_names(std::move(module_names));
     if (const Result<> result = catalog_.load_build(service.build_id); !result) {
       handle_stopped("cannot load the saved filters: " + result.error().message);
       return defer_build(service, kLoadRetryDelay);

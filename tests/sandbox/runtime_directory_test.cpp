@@ -103,6 +103,14 @@ TEST_F(RuntimeDirectoryTest, file_that_the_service_adds_to_its_own_package_is_ab
   EXPECT_EQ(pool.run_command("read " + library_ + "session"), "failed");
 }
 
+TEST_F(RuntimeDirectoryTest, file_that_is_added_to_an_own_package_with_a_library_is_absent) {
+  filesystem::copy_file("/usr/lib/x86_64-linux-gnu/libseccomp.so.2", library_ + "plugin.so");
+  FixturePool pool(make_builder().get_spec());
+  EXPECT_EQ(pool.run_command("dlopen " + library_ + "plugin.so"), "ok");
+  create_file("session", 0644);
+  EXPECT_EQ(pool.run_command("read " + library_ + "session"), "failed");
+}
+
 TEST_F(RuntimeDirectoryTest, writable_entries_of_a_read_only_package_are_hidden) {
   if (geteuid() == 0) GTEST_SKIP() << "root can write every package";
   create_file("table", 0644);

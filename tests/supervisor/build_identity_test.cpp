@@ -76,6 +76,41 @@ TEST(BuildIdentityTest, includes_a_library_that_is_loaded_late_even_after_a_rest
   EXPECT_EQ(service.wait_for_start(2).build_id, extended.build_id);
 }
 
+TEST(BuildIdentityTest, excludes_an_uploaded_library_until_an_operator_restarts_the_service) {
+  const TemporaryDirectory directory;
+  SupervisedService service(make_fixture_settings());
+  const BuildId build_id = service.wait_for_start().build_id;
+  const std::string upload = directory.get_path() / "libupload.so";
+  std::filesystem::copy_file(kSampleLibrary, upload);
+  EXPECT_EQ(service.run_command("dlopen " + upload), "ok");
+  service.run_command("abort");
+  EXPECT_EQ(service.wait_for_start(1).build_id, build_id);
+  EXPECT_EQ(service.run_command("dlopen " + upload), "ok");
+  service.client->update_replica_settings({.requested_libraries = {upload}});
+  const RunningService requested = service.wait_for_start(2);
+  EXPECT_EQ(requested.build_id, build_id);
+  EXPECT_EQ(FixturePool(requested.replica_spec).run_command("dlopen " + upload), "failed");
+
+  service.client->restart_service();
+  EXPECT_TRUE(ReplicaSpec(service.wait_for_start(3).replica_spec).files.contains(upload));
+}
+
+TEST(BuildIdentityTest, keeps_the_installed_content_of_a_data_argument_after_a_crash) {
+  const TemporaryDirectory directory;
+  const std::string records = directory.get_path() / "records.yaml";
+  require_value(write_file(records, "empty"));
+  SupervisorSettings settings = make_fixture_settings();
+  settings.command.push_back(records);
+  SupervisedService service(settings);
+  const BuildId build_id = service.wait_for_start().build_id;
+  service.run_command("write " + records);
+  ASSERT_EQ(read_file(records), "marker");
+  service.run_command("abort");
+  const RunningService restarted = service.wait_for_start(1);
+  EXPECT_EQ(restarted.build_id, build_id);
+  EXPECT_EQ(FixturePool(restarted.replica_spec).run_command("read " + records), "empty");
+}
+
 TEST(BuildIdentityTest, excludes_libc_runtime_files_which_replicas_have_before_their_first_use) {
   SupervisedService service(make_fixture_settings());
   const RunningService original = service.wait_for_start();

@@ -8,6 +8,8 @@
 
 namespace tocsin {
 
+inline const Path kSampleLibrary = "/usr/lib/x86_64-linux-gnu/libseccomp.so.2";
+
 inline SupervisorSettings make_fixture_settings(const std::string& model = "single",
                                                 const std::string& program = kFixtureService) {
   return {"fixture", model == "udp" ? Protocol::Udp : Protocol::Tcp, {program, model, "{port}"}};

@@ -356,6 +356,13 @@ def start_extracting_toy(start_toy, tmp_path):
     )
 
 
+def test_library_with_a_random_name_keeps_the_build(start_toy, tmp_path):
+    host = start_extracting_toy(start_toy, tmp_path)
+    host.run("service", "restart", "toy")
+    wait_until(lambda: len(host.read_events("service_started")) >= 2)
+    assert len({event["build_id"] for event in host.read_events("service_started")}) == 1
+
+
 def test_library_with_a_random_name_is_checked(start_toy, tmp_path):
     host = start_extracting_toy(start_toy, tmp_path)
     expected = run_session(host.port, b"box")

@@ -2,13 +2,11 @@
 
 import pytest
 
-from harness.cluster import wait_until
 from tests.system.test_check_accuracy import (
     get_backend_port,
     raise_alert,
     run_session,
     send_trigger,
-    start_extracting_toy,
     start_toy,
 )
 
@@ -37,10 +35,3 @@ def test_heap_offset_that_a_caller_adds_is_checked(start_toy):
     host = start_toy("heap_offset.c", "-DCOPY=copy_fragment")
     raise_alert(host, b"0000 " + b"A" * 64)
     assert send_trigger(host, b"2064 BBBBBBBB") != [b"OK"]
-
-
-def test_library_with_a_random_name_keeps_the_build(start_toy, tmp_path):
-    host = start_extracting_toy(start_toy, tmp_path)
-    host.run("service", "restart", "toy")
-    wait_until(lambda: len(host.read_events("service_started")) >= 2)
-    assert len({event["build_id"] for event in host.read_events("service_started")}) == 1

@@ -19,7 +19,7 @@ open_bug = pytest.mark.xfail(raises=AssertionError, reason="see Known issues in 
 
 @requires_root
 @pytest.mark.parametrize(
-    "size_bytes, file_count", [(0, 0), (2 << 20, 0), pytest.param(0, 300, marks=open_bug)]
+    "size_bytes, file_count", [(0, 0), (2 << 20, 0), (0, 300), pytest.param(0, 2100, marks=open_bug)]
 )
 def test_replica_of_a_root_service_gets_no_late_private_file(
     start_hosts, tmp_path, size_bytes, file_count

@@ -3,6 +3,8 @@
 import signal
 import socket
 
+import pytest
+
 from tests.system import label
 from tests.system.test_filter_lifetime import (  # noqa: F401
     get_filter_id,
@@ -84,3 +86,25 @@ def test_other_program_without_a_replica_is_served_on_the_same_port(host, tmp_pa
     with socket.create_connection(("127.0.0.1", host.port), 40) as connection:
         connection.sendall(b"GET")
         assert connection.recv(16) == b"hello"
+
+
+def test_renamed_update_without_a_replica_holds_a_known_exploit(create_cluster, service):
+    """The update keeps the bug, changes its function, and needs a file that replicas lack."""
+    license_path = service.directory / "license"
+    license_path.write_text("key")
+    license_path.chmod(0o600)
+    service.install_program()
+    (host,) = service.start_cluster(create_cluster(1), f"{license_path}.link")
+    service.submit_alert(host)
+    label.wait_for_coverage(host)
+    host.stop(signal.SIGTERM)
+    service.install_program(VERSION=2, LABEL_BYTES=80)
+    text = host.config_path.read_text()
+    host.config_path.write_text(text.replace(f"{license_path}.link", str(license_path)))
+    edit_name(host, "label", "tags")
+    host.start()
+    host.wait_for_status(lambda status: "replica of program" in " ".join(status["warnings"]))
+    with socket.create_connection(("127.0.0.1", host.port), 2) as connection:
+        with pytest.raises(TimeoutError):
+            label.exchange_request(connection, label.build_trigger(label.MARKER_ADDRESS, 136))
+    assert not host.get_status()["serving"]

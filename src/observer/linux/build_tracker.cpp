@@ -52,6 +52,8 @@ void BuildTracker::set_settings(const SupervisorSettings& settings) {
   settings_ = settings;
 }
 
+void BuildTracker::accept_installed_files() { installation_time_ns_ = get_unix_time_ns(); }
+
 bool BuildTracker::is_kept_code(const std::string& path) const {
   const auto file = kept_files_.find(path);
   return file != kept_files_.end() && file->second.role == FileRole::Code;
@@ -59,33 +61,40 @@ bool BuildTracker::is_kept_code(const std::string& path) const {
 
 bool BuildTracker::has_read_changed_file(Cause cause) const {
   return cause != Cause::Scan && std::ranges::any_of(disk_versions_, [&](const auto& entry) {
-           // A reload loads no code again.
-           return (cause != Cause::Reload || !is_kept_code(entry.first)) &&
-                  read_version(entry.first) != entry.second;
+           const auto& [path, version] = entry;
+           if (read_version(path) == version) return false;
+           // A reload loads no code again, and a client can cause both a write and a crash.
+           if (cause == Cause::Reload) return !is_kept_code(path);
+           return cause == Cause::Start || !build_ || !may_hold_data(build_->spec, path);
          });
 }
 
-std::map<std::string, ReplicaFile> BuildTracker::open_new_code(const ServerSnapshot& server) const {
+std::map<std::string, ReplicaFile> BuildTracker::open_new_code(const ServerSnapshot& server) {
   std::map<std::string, ReplicaFile> files;
+  std::set<std::pair<std::uint64_t, std::uint64_t>> data_inodes;
   for (const auto& [path, link] : server.mapped_code) {
     const FileMetadata metadata = read_file_metadata(link);
     const auto is_mapped_file = [&](const auto& entry) {
-      return entry.second.descriptor &&
-             read_file_metadata(entry.second.descriptor->get()).is_same_file(metadata);
+      const ReplicaFile& file = entry.second;
+      return file.descriptor && (file.role == FileRole::Code || is_libc_plugin(entry.first)) &&
+             read_file_metadata(file.descriptor->get()).is_same_file(metadata);
     };
     const auto known = kept_files_.find(path);
-    if (known != kept_files_.end() ? is_mapped_file(*known)
-                                   : std::ranges::any_of(kept_files_, is_mapped_file)) {
+    const bool is_known = known != kept_files_.end();  // Another version there is an update.
+    if (is_known ? is_mapped_file(*known) : std::ranges::any_of(kept_files_, is_mapped_file))
       continue;
-    }
     auto file = open_regular_file(link);
     if (!file || !is_elf_file(file->get())) continue;
-    if (known != kept_files_.end() || path == server.launch.command.program ||
-        is_installed_file(file->get(), server.launch.user_id, installation_time_ns_)) {
+    if (is_known || path == server.launch.command.program ||
+        (!data_inodes_.contains({metadata.device, metadata.inode}) &&
+         is_installed_file(file->get(), server.launch.user_id, installation_time_ns_))) {
       files[path] = {FileRole::Code, (metadata.mode & 0111) != 0,
                      std::make_shared<const FileDescriptor>(std::move(*file))};
+    } else {
+      data_inodes.emplace(metadata.device, metadata.inode);
     }
   }
+  data_inodes_ = std::move(data_inodes);
   return files;
 }
 
@@ -117,8 +126,11 @@ void BuildTracker::follow_server(const ServerSnapshot& server, Cause cause) {
   const bool is_outdated = !launch_ || launch_->command.program != command.program ||
                            launch_->command.arguments != command.arguments ||
                            has_read_changed_file(cause);
-  if (cause == Cause::Start || (cause == Cause::RestartAfterCrash && is_outdated))
-    installation_time_ns_ = get_unix_time_ns() - (get_current_time() - server.start_time).count();
+  if (cause == Cause::Start || (cause == Cause::RestartAfterCrash && is_outdated)) {
+    const Duration age = get_current_time() - server.start_time;
+    installation_time_ns_ = get_unix_time_ns() - age.count();
+    data_inodes_.clear();
+  }
   const bool has_new_ports = !has_same_ports(listeners_, server.listeners);
   // A recording runs to its end, so that a service that keeps crashing gets a build too.
   if (recording_ && !is_outdated && !has_new_ports) {
@@ -148,7 +160,8 @@ void BuildTracker::start_recording(ReplicaSpec spec, int server_id) {
   auto recorder = SpecRecorder::start(
       spec, {server_id, agent_identity_, settings_.private_paths, installation_time_ns_});
   if (!recorder) spec.setup_error = recorder.error().message;
-  recording_.emplace(Recording{std::move(spec), std::nullopt, get_unix_time_ns() - kFileTimeResolution.count()});
+  recording_.emplace(
+      Recording{std::move(spec), std::nullopt, get_unix_time_ns() - kFileTimeResolution.count()});
   if (!recorder) return finish_recording();
   recording_->recorder.emplace(std::move(*recorder));
 }

@@ -37,6 +37,8 @@ class BuildTracker {
 
   // Takes effect at the next follow_server.
   void set_settings(const SupervisorSettings& settings);
+  // For an operator's reload: the files that now exist count as installed, unless already mapped.
+  void accept_installed_files();
   void follow_server(const ServerSnapshot& server, Cause cause);
 
   // Readable once the recording has ended; -1 if there is none.
@@ -57,8 +59,7 @@ class BuildTracker {
 
   [[nodiscard]] ReplicaSpec describe_server(const ServerSnapshot& server) const;
   // Returns the installed files that the server has mapped and the build lacks.
-  [[nodiscard]] std::map<std::string, ReplicaFile> open_new_code(
-      const ServerSnapshot& server) const;
+  [[nodiscard]] std::map<std::string, ReplicaFile> open_new_code(const ServerSnapshot& server);
   [[nodiscard]] bool is_kept_code(const std::string& path) const;
   [[nodiscard]] bool has_read_changed_file(Cause cause) const;
   void start_recording(ReplicaSpec spec, int server_id);
@@ -73,6 +74,8 @@ class BuildTracker {
   // Of the files that the next recording keeps, and of their directories in /etc.
   FileVersions disk_versions_;
   std::map<std::string, ReplicaFile> kept_files_;
+  // The device and inode numbers of the mapped files that were not installed.
+  std::set<std::pair<std::uint64_t, std::uint64_t>> data_inodes_;
   Cause deferred_cause_ = Cause::Scan;  // The strongest since recording_ started.
   bool has_new_settings_ = false;
   // Unix time. A crash does not advance it, because a client can cause one.

@@ -30,7 +30,10 @@ Result<std::vector<ListeningSocket>> select_listeners(std::vector<ListeningSocke
     return std::tuple(get_port(socket), address.find(':') != std::string::npos,
                       address != "::", address);
   });
-  sockets.erase(std::ranges::unique(sockets, {}, get_port).begin(), sockets.end());
+  const auto has_same_port = [](const ListeningSocket& first, const ListeningSocket& second) {
+    return get_port(first) == get_port(second);
+  };
+  sockets.erase(std::unique(sockets.begin(), sockets.end(), has_same_port), sockets.end());
   std::vector<ListeningSocket> listeners;
   if (settings.service_port != 0) {
     for (const Port& port : list_configured_ports(settings)) {

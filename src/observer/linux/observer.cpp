@@ -28,6 +28,7 @@ constexpr Duration kMaxScanInterval = 5s;
 constexpr int kScanTimeRatio = 2000;  // Periodic scans take at most 1/2000 of a core.
 // Lets a server finish reading its configuration after a signal.
 constexpr Duration kReloadDelay = 100ms;
+constexpr Duration kMinReloadInterval = 2s;
 // A crash handler may fault again, or raise the signal again.
 constexpr Duration kMinCrashInterval = 1s;
 
@@ -124,8 +125,11 @@ class Observer {
     if (event.type == kCrashEvent) handle_crash(reinterpret_cast<const CrashEvent&>(event));
     if (event.type == kExecEvent) handle_exec(reinterpret_cast<const ExecEvent&>(event));
     if (event.type == kListenerEvent || has_gap) schedule_scan();
-    if (event.type == kSignalEvent && server_)
-      reload_time_ = std::min(reload_time_, get_current_time() + kReloadDelay);
+    if (!server_ || (event.type != kSignalEvent && event.type != kHangupEvent)) return;
+    if (event.type == kHangupEvent && static_cast<int>(event.process_id) == server_->process_id)
+      builds_.accept_installed_files();
+    reload_time_ =
+        std::min(reload_time_, std::max(get_current_time() + kReloadDelay, earliest_reload_time_));
   }
 
   void handle_crash(const CrashEvent& event) {
@@ -174,7 +178,10 @@ class Observer {
   // Fails unless the service listens.
   Result<> follow_server() {
     const bool is_reload_due = get_current_time() >= reload_time_;
-    if (is_reload_due) reload_time_ = TimePoint::max();
+    if (is_reload_due) {
+      reload_time_ = TimePoint::max();
+      earliest_reload_time_ = get_current_time() + kMinReloadInterval;
+    }
     const std::vector<ServiceProcess> processes = sample_processes(options_.cgroup_directory);
     if (processes.empty()) return make_error("the service has no process");
     TOCSIN_ASSIGN_OR_RETURN(sockets, select_listeners(find_listening_sockets(processes),
@@ -247,6 +254,7 @@ class Observer {
   TimePoint activity_time_;  // Of the latest reason for a scan.
   TimePoint scan_time_;
   TimePoint earliest_scan_time_;
+  TimePoint earliest_reload_time_;
   TimePoint reload_time_ = TimePoint::max();
 };
 

@@ -44,8 +44,9 @@ enum ProcessEventType {
   kCrashEvent,       // A CrashEvent.
   kExecEvent,        // An ExecEvent.
   kListenerEvent,    // A TCP socket has started or stopped listening.
-  kSignalEvent,      // A handler has received SIGHUP, SIGUSR1 or SIGUSR2, which may start a reload.
+  kSignalEvent,      // A task has received SIGUSR1 or SIGUSR2, which may start a reload.
   kModuleHoldEvent,  // See ModuleHolds.
+  kHangupEvent,      // A task has received SIGHUP.
 };
 
 struct ProcessEvent {

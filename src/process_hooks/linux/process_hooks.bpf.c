@@ -99,13 +99,18 @@ static __always_inline bool is_bad_branch(const struct CrashEvent* event) {
                                          : event->fault_address == event->registers.rip;
 }
 
-static void report_reload_signal(__u32 service_id) {
+static __noinline void report_event(__u32 service_id, enum ProcessEventType type) {
+  struct ProcessEvent event = {};
+  submit_event(service_id, type, &event, sizeof event);
+}
+
+// Some servers send SIGUSR1 among their processes all the time.
+static void report_user_signal(__u32 service_id) {
   struct ObserverRecord* observer = bpf_map_lookup_elem(&service_observers, &service_id);
   const __u64 time_ns = bpf_ktime_get_boot_ns();
   if (!observer || time_ns - observer->signal_time_ns < kMinSignalIntervalNs) return;
   observer->signal_time_ns = time_ns;
-  struct ProcessEvent event = {};
-  submit_event(service_id, kSignalEvent, &event, sizeof event);
+  report_event(service_id, kSignalEvent);
 }
 
 // An abort, a bad branch and a fault without a handler are crashes at once. A runtime such as the
@@ -116,7 +121,8 @@ int BPF_PROG(observe_signal, int number, void* raw_info, struct k_sigaction* act
   if (!service_id) return 0;
   const __u64 handler = (__u64)BPF_CORE_READ(action, sa.sa_handler);
   if (handler == SIG_IGN) return 0;
-  if (number == SIGHUP || number == SIGUSR1 || number == SIGUSR2) report_reload_signal(service_id);
+  if (number == SIGHUP) report_event(service_id, kHangupEvent);
+  if (number == SIGUSR1 || number == SIGUSR2) report_user_signal(service_id);
   if ((number < SIGILL || number > SIGFPE) && number != SIGSEGV && number != SIGSYS) return 0;
   struct task_struct* task = bpf_get_current_task_btf();
   struct CrashEvent* event =
@@ -205,8 +211,6 @@ SEC("tp_btf/inet_sock_set_state")
 int BPF_PROG(observe_listener, void* socket, int old_state, int new_state) {
   const bool is_closing = old_state == BPF_TCP_LISTEN && new_state == BPF_TCP_CLOSE;
   const __u32 service_id = new_state == BPF_TCP_LISTEN || is_closing ? find_current_service() : 0;
-  if (!service_id) return 0;
-  struct ProcessEvent event = {};
-  submit_event(service_id, kListenerEvent, &event, sizeof event);
+  if (service_id) report_event(service_id, kListenerEvent);
   return 0;
 }

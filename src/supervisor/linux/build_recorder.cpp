@@ -1,7 +1,9 @@
 #include "supervisor/linux/build_recorder.h"
 
 #include <span>
+#include <thread>
 
+#include "platform/clock.h"
 #include "platform/linux/io/open_file.h"
 #include "platform/linux/process/procfs.h"
 #include "sandbox/linux/confinement/replica_root.h"
@@ -27,10 +29,23 @@ bool is_outdated(const ReplicaFile& file, int current_descriptor) {
 BuildRecorder::BuildRecorder(ReplicaSpec spec, std::vector<std::string> private_paths,
                              const std::set<std::string>& late_libraries)
     : builder_(std::move(spec), std::move(private_paths)) {
+  accept_installed_files();
   keep_first_error(builder_.add_configured_paths());
   builder_.add_scratch_directory(builder_.get_spec().working_directory);
   for (const std::string& path : late_libraries) {
     if (auto file = open_regular_file(path)) add_library(path, std::move(*file), false);
+  }
+}
+
+void BuildRecorder::accept_installed_files() {
+  const std::int64_t time_ns = get_unix_time_ns();
+  builder_.set_installation_time(time_ns);
+  // Files get the time of the latest clock tick, so the next one separates earlier from later ones.
+  for (timespec tick{};
+       clock_gettime(CLOCK_REALTIME_COARSE, &tick) == 0 &&
+       std::chrono::seconds(tick.tv_sec) + Duration(tick.tv_nsec) < Duration(time_ns) &&
+       get_unix_time_ns() >= time_ns;) {
+    std::this_thread::sleep_for(std::chrono::microseconds(500));
   }
 }
 
@@ -138,6 +153,7 @@ bool BuildRecorder::record_server_start(int task_id) {
   const bool is_successor = !builder_.get_spec().files.contains(executable);
   const Result<bool> has_changed = builder_.refresh_files();
   if (!has_changed) keep_first_error(forward_error(has_changed));
+  if (is_new || has_changed.value_or(true)) accept_installed_files();
   if (!is_new) return has_changed.value_or(true);
   record_executable(task_id);
   if (is_successor)
@@ -149,8 +165,9 @@ bool BuildRecorder::record_successor(int task_id) {
   if (read_task_link(task_id, "exe").empty() || runs_recorded_executable(task_id)) return false;
   record_server_start(task_id);
   for (const MemoryMapping& mapping : read_memory_mappings(task_id)) {
-    if (!mapping.is_executable || builder_.get_spec().files.contains(mapping.path)) continue;
-    if (auto file = open_regular_file(mapping.path); file && is_elf_file(file->get()))
+    if (!mapping.is_executable || has_library(builder_.get_spec(), mapping.path)) continue;
+    if (auto file = open_regular_file(mapping.path);
+        file && is_elf_file(file->get()) && builder_.is_installed(file->get()))
       add_library(mapping.path, std::move(*file), /*is_starting=*/false);
   }
   return true;
@@ -227,9 +244,14 @@ bool BuildRecorder::record_library(int task_id, int descriptor, bool is_starting
   if (!file || !is_elf_file(file->get())) return false;
   const std::string path = read_descriptor_path(file->get());
   if (path.starts_with("/memfd:")) return false;
-  if (!is_starting && files.contains(path) &&
+  if (!is_starting && has_library(builder_.get_spec(), path) &&
       (executable != server_executable_ || is_libc_plugin(path) ||
        builder_.has_file_version(path, read_file_metadata(file->get())))) {
+    return false;
+  }
+  // A new version at a path of the build is an update.
+  if (!files.contains(path) && !builder_.is_installed(file->get())) {
+    if (!is_complete_) keep_first_error(builder_.add_extracted_library(std::move(*file)));
     return false;
   }
   add_library(path, std::move(*file), is_starting);

@@ -26,6 +26,9 @@ class BuildRecorder {
   BuildRecorder(ReplicaSpec spec, std::vector<std::string> private_paths,
                 const std::set<std::string>& late_libraries);
 
+  // For a start or reload that an operator has requested; see set_installation_time. A client can
+  // cause any other start. Takes up to one clock tick.
+  void accept_installed_files();
   void apply_settings(const ReplicaSettings& settings);
 
   // While the service starts: before execve, after it, after a fork, and after any syscall.
@@ -51,8 +54,8 @@ class BuildRecorder {
   void mark_complete() { is_complete_ = true; }
   void mark_incomplete() { is_complete_ = false; }
   [[nodiscard]] bool is_complete() const { return is_complete_; }
-  [[nodiscard]] bool is_current() const {
-    return is_complete_ && first_error_.empty() && builder_.is_current();
+  [[nodiscard]] bool is_current(bool keeps_data_files) const {
+    return is_complete_ && first_error_.empty() && builder_.is_current(keeps_data_files);
   }
 
   // True if a reload could change the build ID, because one of its files has changed on disk.

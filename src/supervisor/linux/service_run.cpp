@@ -173,6 +173,7 @@ void ServiceRun::forward_signal(const ReceivedSignal& signal) {
   const std::uint64_t blocked_signals = read_signal_set(processes_.get_main_id(), "SigBlk");
   if (is_ready_ && can_request_reload(signal.number) &&
       (blocked_signals >> (signal.number - 1) & 1) != 0) {
+    if (signal.number == SIGHUP) recorder_.accept_installed_files();
     observe_reload(0);
   }
   if (signal.is_broadcast) return;
@@ -384,6 +385,7 @@ bool ServiceRun::handle_reload_signal(const TaskEvent& event, bool is_resent) {
     build_report_time_ = get_current_time() + 2 * ReloadDelay::kDrainTime;
     if (!is_resent && reload_delay_.defer_signal(process_id, event.value)) return false;
   }
+  if (is_request && is_external && event.value == SIGHUP) recorder_.accept_installed_files();
   if (is_request || event.value == SIGHUP) observe_reload(event.task_id);
   return true;
 }

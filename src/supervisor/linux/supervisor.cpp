@@ -474,7 +474,7 @@ class Supervisor {
     stop_command_deadline_.reset();
     main_end_time_.reset();
     relaunch_deadline_ = get_current_time() + kMaxRelaunchDuration;
-    is_restarting_ = false;
+    was_restart_requested_ = std::exchange(is_restarting_, false);
     if (is_stopping_) result_ = 0;
     broadcast_stop_time_.reset();
     // The service manager expects the unit to end after its own signal, such as a watchdog's.
@@ -519,13 +519,14 @@ class Supervisor {
     const bool has_same_settings = std::exchange(recorded_settings_, settings_) == settings_;
     if (!previous_recorder_) return {std::move(spec), settings_->private_paths, {}};
     BuildRecorder recorder = *std::exchange(previous_recorder_, std::nullopt);
-    if (!has_same_settings || !recorder.is_current() ||
+    if (!has_same_settings || !recorder.is_current(/*keeps_data_files=*/!was_restart_requested_) ||
         recorder.get_command_program() != spec.program) {
       BuildRecorder successor(std::move(spec), settings_->private_paths,
                               recorder.get_late_libraries());
       successor.inherit_tls_keys(recorder);
       return successor;
     }
+    if (was_restart_requested_) recorder.accept_installed_files();
     recorder.apply_settings(spec.settings);  // A listed directory may have new files.
     return recorder;
   }
@@ -641,6 +642,7 @@ class Supervisor {
   SocketCounts previous_socket_counts_;
   bool has_notified_readiness_ = false;
   bool is_restarting_ = false;
+  bool was_restart_requested_ = false;  // The previous run was ended by a graceful RestartRequest.
   std::optional<RunningService> running_report_;  // The last one, unless a ServiceStop followed.
   bool has_released_clients_ = false;             // During this restart.
   bool is_stopping_ = false;

@@ -129,6 +129,61 @@ TEST_F(ObservedServiceTest, agent_cannot_read_root_files_through_its_settings) {
   EXPECT_EQ(FixturePool(next_spec).run_command("echo a"), "a");
 }
 
+TEST_F(ObservedServiceTest, late_library_joins_the_build_only_if_it_was_installed) {
+  const Bytes content = require_value(read_file(kSampleLibrary));
+  const std::string plugin = write_service_file("libplugin.so", content);
+  attach_after_start(kFixtureCommand, "echo a");
+  const std::string upload = write_service_file("libupload.so", content);
+  EXPECT_EQ(run_command("dlopen " + upload), "ok");
+  EXPECT_EQ(run_command("dlopen " + plugin), "ok");
+  const RunningService extended = wait_for_start(1);
+  EXPECT_EQ(FixturePool(extended.replica_spec).run_command("dlopen " + plugin), "ok");
+
+  run_command("abort");
+  wait_for_event(stop_reasons_);
+  start_fixture();
+  EXPECT_EQ(wait_for_start(2).build_id, extended.build_id);
+  EXPECT_EQ(run_command("dlopen " + upload), "ok");
+  client_->update_replica_settings({.requested_libraries = {upload}});
+  ASSERT_TRUE(wait_until(io_context_, [&] {
+    return !starts_.back().replica_spec.settings.requested_libraries.empty();
+  }));
+  EXPECT_EQ(starts_.back().build_id, extended.build_id);
+  EXPECT_EQ(FixturePool(starts_.back().replica_spec).run_command("dlopen " + upload), "failed");
+}
+
+TEST_F(ObservedServiceTest, keeps_the_installed_content_of_a_data_argument_after_a_crash) {
+  const std::string records = write_service_file("records.yaml", "empty", 0644);
+  const std::vector<std::string> command = {kFixtureService, "single", "7000", records};
+  const RunningService first = attach_after_start(command, "echo a");
+  run_command("write " + records);
+  ASSERT_EQ(read_file(records), "marker");
+  run_command("abort");
+  wait_for_event(stop_reasons_);
+  start_service(command);
+  const RunningService restarted = wait_for_start(1);
+  EXPECT_EQ(restarted.build_id, first.build_id);
+  EXPECT_EQ(FixturePool(restarted.replica_spec).run_command("read " + records), "empty");
+}
+
+TEST_F(ObservedServiceTest, library_that_the_start_extracts_is_named_by_its_content) {
+  const std::string script = write_service_file("server.py", fmt::format(R"(#!/usr/bin/python3 -B
+import ctypes, os, socketserver, sys, tempfile
+descriptor, path = tempfile.mkstemp(".so", dir=sys.path[0])
+os.write(descriptor, open("{}", "rb").read())
+ctypes.CDLL(path)
+class Server(socketserver.TCPServer):
+    allow_reuse_address = True
+Server(("", 7000), lambda client, *_: client.send(client.recv(9))).serve_forever()
+)",
+                                                                         kSampleLibrary.string()));
+  const RunningService first = attach_after_start({script}, "a");
+  EXPECT_EQ(FixturePool(first.replica_spec).run_command("a"), "a");
+  EXPECT_THAT(ReplicaSpec(first.replica_spec).files,
+              testing::Contains(testing::Key(HasSubstr("/copy-"))));
+  EXPECT_EQ(restart_service({script}).build_id, first.build_id);
+}
+
 TEST_F(ObservedServiceTest, python_replica_finds_the_modules_that_the_script_imports) {
   std::filesystem::create_directory(directory_.get_path() / "package");
   write_service_file("package/__init__.py", "REPLY = b'imported'\n");

@@ -57,7 +57,7 @@ std::optional<Path> AbsentPathObserver::read_absent_path(int task_id) const {
       (registers->rdx & PROT_EXEC) == 0)
     return std::nullopt;
   const Path path = read_task_link(task_id, fmt::format("fd/{}", static_cast<int>(registers->r8)));
-  if (!path.is_absolute() || build_.files.contains(path)) return std::nullopt;
+  if (!path.is_absolute() || has_library(build_, path)) return std::nullopt;
   return path;
 }
 

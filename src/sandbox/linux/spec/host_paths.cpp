@@ -97,6 +97,12 @@ bool is_libc_plugin(const Path& path) {
          path.parent_path().filename() == "gconv";
 }
 
+bool has_library(const ReplicaSpec& spec, const Path& path) {
+  const auto file = spec.files.find(path);
+  return file != spec.files.end() &&
+         (file->second.role != FileRole::Support || is_libc_plugin(path));
+}
+
 bool is_world_readable(const Path& path, unsigned mode) {
   if (is_kernel_path(path) || (mode & S_IROTH) == 0) return false;
   for (Path parent = path.parent_path(); parent.has_relative_path();
@@ -143,19 +149,27 @@ bool is_script_or_configuration(const Path& path) {
 }
 
 bool is_data_argument(const ReplicaSpec& spec, const Path& path) {
+  return !is_public(spec.working_directory / path) && may_hold_data(spec, path);
+}
+
+bool may_hold_data(const ReplicaSpec& spec, const Path& path) {
   constexpr std::array kDataExtensions = {".ini", ".properties", ".toml", ".yaml", ".yml"};
   const Path absolute_path = (spec.working_directory / path).lexically_normal();
   if (std::ranges::count(kDataExtensions, path.extension().native()) == 0 ||
-      is_public(absolute_path) || !is_owned_and_writable(spec, absolute_path) ||
+      !is_owned_and_writable(spec, absolute_path) ||
       absolute_path.native().find("/etc/") != std::string::npos ||
       mentions_configuration(absolute_path.parent_path().filename() / path.filename())) {
     return false;
   }
   const auto is_configuration_option = [&](const std::string& previous,
                                            const std::string& argument) {
-    const std::size_t offset = argument.find(path.native());
+    const std::size_t offset = argument.find(path.filename().native());
     if (offset == std::string::npos) return false;
-    const auto words = split_argument(previous + " " + argument.substr(0, offset));
+    auto words = split_argument(previous + " " + argument.substr(0, offset));
+    if (!words.empty() && words.back().ends_with('/')) {  // It may start with an option: "-c/srv/".
+      words.back().resize(words.back().starts_with('-') ? words.back().find_first_of("./") : 0);
+      if (words.back().empty()) words.pop_back();
+    }
     const std::string option = words.empty() ? "" : words.back();
     return option == "-c" || option == "-C" || option == "-f" || option == "--ini" ||
            (option.starts_with('-') && mentions_configuration(option));
@@ -183,7 +197,13 @@ std::optional<Path> find_runtime_directory(const ReplicaSpec& spec, const Path& 
   return std::nullopt;
 }
 
-std::set<std::string> find_data_paths(const Path& directory) {
+std::set<std::string> find_data_paths(const Path& directory, std::uint32_t user_id,
+                                      std::int64_t start_time_ns) {
+  const auto is_new_file = [&](const filesystem::directory_entry& entry) {
+    if (read_file_metadata(entry).change_time_ns < start_time_ns) return false;
+    const auto file = open_regular_file(entry);
+    return file && !is_installed_file(file->get(), user_id, start_time_ns);
+  };
   const bool is_package_public = is_public(directory);
   const bool is_package_writable = can_write_file(directory);
   std::set<std::string> paths;
@@ -194,7 +214,7 @@ std::set<std::string> find_data_paths(const Path& directory) {
        entry != end; entry.increment(error)) {
     if (entry->is_symlink(error)) continue;
     if ((is_package_public && !is_public(*entry)) ||
-        (!is_package_writable && can_write_file(*entry))) {
+        (!is_package_writable && can_write_file(*entry)) || is_new_file(*entry)) {
       paths.insert(entry->path());
       entry.disable_recursion_pending();
     }
@@ -202,10 +222,10 @@ std::set<std::string> find_data_paths(const Path& directory) {
   return paths;
 }
 
-std::optional<std::vector<Path>> list_copied_entries(const ReplicaSpec& spec,
-                                                     const Path& directory) {
-  constexpr std::size_t kMaxEntryCount = 256;
-  constexpr std::uint64_t kMaxCopiedBytes = 1 << 20;
+std::optional<std::vector<Path>> list_copied_entries(const ReplicaSpec& spec, const Path& directory,
+                                                     const std::set<std::string>& data_paths) {
+  constexpr std::size_t kMaxEntryCount = 2048;
+  constexpr std::uint64_t kMaxCopiedBytes = 8 << 20;
   constexpr std::uint64_t kMaxMountedBytes = 64 << 20;  // Such a file is copied once it is deleted.
   if (!is_owned_and_writable(spec, directory)) return std::nullopt;
   std::vector<Path> entries;
@@ -213,7 +233,6 @@ std::optional<std::vector<Path>> list_copied_entries(const ReplicaSpec& spec,
   // Root owns the system's packages too.
   if (spec.user_id == 0 && is_within_any_directory(directory.native(), kPackageDirectories))
     return std::nullopt;
-  const std::set<std::string> data_paths = find_data_paths(directory);
   std::uint64_t copied_bytes = 0;
   std::uint64_t mounted_bytes = 0;
   std::error_code error;
@@ -227,7 +246,7 @@ std::optional<std::vector<Path>> list_copied_entries(const ReplicaSpec& spec,
     const std::uint64_t size_bytes = file ? read_file_metadata(file->get()).size_bytes : 0;
     (size_bytes <= kMaxSnapshotBytes ? copied_bytes : mounted_bytes) += size_bytes;
     if (entries.size() == kMaxEntryCount || copied_bytes > kMaxCopiedBytes ||
-        mounted_bytes > kMaxMountedBytes || (file && is_elf_file(file->get()))) {
+        mounted_bytes > kMaxMountedBytes) {
       return std::nullopt;
     }
     entries.push_back(*entry);

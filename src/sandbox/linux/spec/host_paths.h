@@ -26,6 +26,8 @@ inline constexpr std::uint64_t kMaxSnapshotBytes = std::uint64_t{1} << 20;
 [[nodiscard]] std::vector<Path> list_library_aliases(const Path& path);
 // glibc loads these on demand, or according to the host's name service and locale settings.
 [[nodiscard]] bool is_libc_plugin(const Path& path);
+// False for a library that the spec has merely as a file of a copied package.
+[[nodiscard]] bool has_library(const ReplicaSpec& spec, const Path& path);
 // True if `mode` and the directories above the canonical `path` let every user read it.
 [[nodiscard]] bool is_world_readable(const Path& path, unsigned mode);
 // True for a world-readable file in /etc, or one that a symlink there names.
@@ -39,9 +41,10 @@ inline constexpr std::uint64_t kMaxSnapshotBytes = std::uint64_t{1} << 20;
                                      std::int64_t start_time_ns);
 // Decides by the extension.
 [[nodiscard]] bool is_script_or_configuration(const Path& path);
-// True for a file of the command that holds the service's data in a format such as YAML: the
-// service owns it and can write it, other users cannot read it, and neither its path nor its option
-// calls it configuration.
+// True for a file in a format such as YAML that the service owns and can write, if neither its path
+// nor its option calls it configuration.
+[[nodiscard]] bool may_hold_data(const ReplicaSpec& spec, const Path& path);
+// True if it may_hold_data, and other users cannot read it.
 [[nodiscard]] bool is_data_argument(const ReplicaSpec& spec, const Path& path);
 // True if spec.settings.files lets a replica execute `path`.
 [[nodiscard]] bool is_listed_program(const ReplicaSpec& spec, const Path& path);
@@ -49,13 +52,15 @@ inline constexpr std::uint64_t kMaxSnapshotBytes = std::uint64_t{1} << 20;
 // Returns the directory directly below a package directory that holds the canonical `path`.
 [[nodiscard]] std::optional<Path> find_runtime_directory(const ReplicaSpec& spec, const Path& path);
 // A package's files have the permissions of its directory. An entry is data if, unlike `directory`,
-// it is not world-readable or the caller, who has the service's user, can write it.
-[[nodiscard]] std::set<std::string> find_data_paths(const Path& directory);
+// it is not world-readable or the caller, who has the service's user, can write it. So is a file
+// that is_installed_file rejects.
+[[nodiscard]] std::set<std::string> find_data_paths(const Path& directory, std::uint32_t user_id,
+                                                    std::int64_t start_time_ns);
 // A service can put data into a package directory of its own at any time, so replicas get copies of
-// its present entries. Returns those, except find_data_paths; a private directory among public
+// its present entries. Returns those, except data_paths; a private directory among public
 // packages has none. Returns std::nullopt if the directory must be shared: it is another user's or
-// the system's package, or it is large, or it has ELF files.
-[[nodiscard]] std::optional<std::vector<Path>> list_copied_entries(const ReplicaSpec& spec,
-                                                                   const Path& directory);
+// the system's package, or it is large.
+[[nodiscard]] std::optional<std::vector<Path>> list_copied_entries(
+    const ReplicaSpec& spec, const Path& directory, const std::set<std::string>& data_paths);
 
 }  // namespace tocsin

@@ -88,11 +88,17 @@ Result<> ReplicaSpecBuilder::insert_file(const Path& destination, FileDescriptor
   return {};
 }
 
-bool ReplicaSpecBuilder::is_current() const {
+bool ReplicaSpecBuilder::is_installed(int descriptor) const {
+  return is_installed_file(descriptor, spec_.user_id, installation_time_ns_);
+}
+
+bool ReplicaSpecBuilder::is_current(bool keeps_data_files) const {
   std::error_code error;
-  return std::all_of(
-             source_metadata_.begin(), source_metadata_.end(),
-             [](const auto& file) { return read_file_metadata(file.first) == file.second; }) &&
+  return std::all_of(source_metadata_.begin(), source_metadata_.end(),
+                     [&](const auto& file) {
+                       return read_file_metadata(file.first) == file.second ||
+                              (keeps_data_files && may_hold_data(spec_, file.first));
+                     }) &&
          std::all_of(spec_.symlinks.begin(), spec_.symlinks.end(), [&](const auto& link) {
            return filesystem::read_symlink(link.first, error) == link.second;
          });
@@ -196,10 +202,13 @@ bool ReplicaSpecBuilder::insert_runtime_directory(const Path& directory) {
   }
   if (spec_.runtime_directories.contains(directory) || copied_directories_.contains(directory))
     return true;
-  const auto entries = list_copied_entries(spec_, directory);
-  if (!entries || (!entries->empty() && spec_.files.size() > kMaxReplicaFileCount / 2)) {
+  const std::set<std::string> data_paths =
+      find_data_paths(directory, spec_.user_id, installation_time_ns_);
+  const auto entries = list_copied_entries(spec_, directory, data_paths);
+  if (!entries ||
+      (!entries->empty() && spec_.files.size() + entries->size() > kMaxReplicaFileCount / 2)) {
     spec_.runtime_directories.insert(directory);
-    spec_.hidden_paths.merge(find_data_paths(directory));
+    spec_.hidden_paths.insert(data_paths.begin(), data_paths.end());
     return true;
   }
   copied_directories_.insert(directory);

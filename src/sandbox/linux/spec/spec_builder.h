@@ -10,12 +10,18 @@ namespace tocsin {
 
 // Adds files of the host to a ReplicaSpec, with every symlink on the way to them.
 // Invariant: nothing inside a private path enters the spec, whatever symlink leads there.
+// Invariant: code that appears after the installation time enters only if is_installed accepts it.
 // Relative paths are relative to the spec's working directory. A file that is already in the spec
 // keeps its content.
 class ReplicaSpecBuilder {
  public:
   explicit ReplicaSpecBuilder(ReplicaSpec spec, std::vector<std::string> private_paths = {})
       : spec_(std::move(spec)), private_paths_(std::move(private_paths)) {}
+
+  // The Unix time at which an operator last started or reloaded the service. No event that a client
+  // can cause may advance it. Until the first call, every file counts as installed.
+  void set_installation_time(std::int64_t time_ns) { installation_time_ns_ = time_ns; }
+  [[nodiscard]] bool is_installed(int descriptor) const;
 
   [[nodiscard]] Result<> add_file(const Path& path, FileRole role);
   // Like add_file for a file that is already open under that path.
@@ -28,6 +34,9 @@ class ReplicaSpecBuilder {
   // loader is added too.
   [[nodiscard]] Result<> add_program(const Path& path, FileDescriptor file);
   [[nodiscard]] Result<> add_library(const Path& path, FileDescriptor file);
+  // Adds a library that the start itself has written, perhaps under a random name. Each replica
+  // writes its own, so the spec names it by its content; see CopiedModules.
+  [[nodiscard]] Result<> add_extracted_library(FileDescriptor file);
   // Adds a file that the service's start reads, if it is public in /etc or belongs to a package.
   [[nodiscard]] Result<> add_read_file(const Path& path, FileDescriptor file);
   // Adds the directory of the installed package that holds `path`, without the service's data in
@@ -66,8 +75,9 @@ class ReplicaSpecBuilder {
   [[nodiscard]] std::string find_file_path(const std::string& path,
                                            const FileMetadata& metadata) const;
   [[nodiscard]] bool has_file_version(const Path& path, const FileMetadata& metadata) const;
-  // True if the files and symlinks on disk are still those that were added. Seed data is exempt.
-  [[nodiscard]] bool is_current() const;
+  // True if the files and symlinks on disk are still those that were added. Seed data is exempt,
+  // and with keeps_data_files so is each file that may_hold_data.
+  [[nodiscard]] bool is_current(bool keeps_data_files = false) const;
   [[nodiscard]] const ReplicaSpec& get_spec() const { return spec_; }
 
  private:
@@ -78,8 +88,6 @@ class ReplicaSpecBuilder {
   // if no client has made its own service load them.
   void add_libc_runtime_files();
   void add_directory_mode(const Path& directory, const Path& source);
-  [[nodiscard]] Result<std::vector<Path>> list_libraries(const Path& path,
-                                                         const std::string& loader) const;
   [[nodiscard]] Result<> add_libraries(const Path& path, const std::string& loader);
   // Replaces no file, because the live service may still run the old one.
   void add_requested_library(const Path& path);
@@ -92,6 +100,7 @@ class ReplicaSpecBuilder {
 
   ReplicaSpec spec_;
   std::vector<std::string> private_paths_;  // Canonical.
+  std::int64_t installation_time_ns_ = INT64_MAX;
   std::size_t copied_bytes_ = 0;
   std::set<std::string> copied_directories_;  // See list_copied_entries.
   // For each file that settings.files has brought in: its role without that setting, if any.

@@ -4,11 +4,12 @@
 
 #include <array>
 
+#include "common/digest.h"
 #include "common/text.h"
-#include "platform/child_process.h"
 #include "sandbox/linux/binary/elf_file.h"
 #include "sandbox/linux/confinement/replica_root.h"
 #include "sandbox/linux/spec/host_paths.h"
+#include "sandbox/linux/spec/library_listing.h"
 #include "sandbox/linux/spec/spec_builder.h"
 
 namespace tocsin {
@@ -72,6 +73,18 @@ Result<> ReplicaSpecBuilder::add_library(const Path& path, FileDescriptor file) 
   return added;
 }
 
+Result<> ReplicaSpecBuilder::add_extracted_library(FileDescriptor file) {
+  TOCSIN_ASSIGN_OR_RETURN(content, read_open_file(file.get(), 0, kMaxCopiedFileBytes));
+  const std::string path =
+      fmt::format("/.extracted/copy-{}.so", compute_sha256(content).to_hex().substr(0, 16));
+  if (spec_.files.contains(path)) return {};
+  // The service may overwrite its file at the next start.
+  TOCSIN_ASSIGN_OR_RETURN(copy, create_memory_file(content));
+  TOCSIN_RETURN_IF_ERROR(insert_file(path, std::move(copy), FileRole::Code));
+  source_metadata_[path] = {};  // No such path is on disk.
+  return {};
+}
+
 Result<> ReplicaSpecBuilder::add_file_with_dependencies(const Path& path) {
   const Path canonical_path = add_symlinks(path);
   const auto existing = spec_.files.find(canonical_path);
@@ -94,53 +107,35 @@ Result<> ReplicaSpecBuilder::add_file_with_dependencies(const Path& path) {
   return add_interpreter(ByteView(file.content).substr(0, file.content.find('\n')));
 }
 
-Result<std::vector<Path>> ReplicaSpecBuilder::list_libraries(const Path& path,
-                                                             const std::string& loader) const {
-  // The loader resolves the libraries as it would for a real start.
-  TOCSIN_ASSIGN_OR_RETURN(output, create_memory_file(""));
-  TOCSIN_ASSIGN_OR_RETURN(process, ChildProcess::spawn({{loader, "--list", path},
-                                                        {{1, output.get()}, {2, output.get()}}}));
-  const auto exit_status = process.wait_for_exit(spec_.settings.limits.startup_timeout);
-  TOCSIN_ASSIGN_OR_RETURN(listing, read_open_file(output.get()));
-  if (exit_status != 0) {
-    return make_error("cannot list the libraries of path={}: {}", path.string(),
-                      exit_status ? escape_bytes(listing) : "the loader exceeded startup_timeout");
-  }
-  std::vector<Path> libraries;
-  for (const std::string& line : split_words(listing, "\n")) {
-    const std::size_t start = line.find('/');
-    if (start != std::string::npos)
-      libraries.emplace_back(line.substr(start, line.rfind(" (0x") - start));
-  }
-  return libraries;
-}
-
 void ReplicaSpecBuilder::add_requested_library(const Path& path) {
   const auto add_new_library = [this](const Path& library) {
     auto file = open_regular_file(library);
-    if (!file || !is_shared_library(file->get())) return false;
+    if (!file || !is_shared_library(file->get()) || !is_installed(file->get())) return false;
     const Path canonical_path = read_descriptor_path(file->get());
     if (is_within_any_directory(canonical_path.native(), private_paths_)) return false;
-    // A file that only the service's user can read, and not execute, is data such as an upload.
+    // An upload of an earlier run often shows by its mode: only the service's user can read it.
     struct stat status {};
     if (fstat(file->get(), &status) != 0 ||
         (status.st_uid == spec_.user_id && (status.st_mode & (S_IXUSR | S_IRGRP | S_IROTH)) == 0))
       return false;
     add_symlinks(library);
-    if (spec_.files.contains(canonical_path)) return false;
+    if (has_library(spec_, canonical_path)) return false;
     add_runtime_directory(library);
     return add_open_file(library, std::move(*file), FileRole::Code).has_value();
   };
   if (!add_new_library(path)) return;
   // A dependency that only the service can locate is requested after the next replay.
-  for (const Path& library : list_libraries(path, kSystemLoader).value_or(std::vector<Path>())) {
+  for (const Path& library :
+       list_libraries(path, kSystemLoader, spec_.settings.limits.startup_timeout)
+           .value_or(std::vector<Path>())) {
     if (!spec_.symlinks.contains(add_symlinks(library.parent_path()) / library.filename()))
       add_new_library(library);
   }
 }
 
 Result<> ReplicaSpecBuilder::add_libraries(const Path& path, const std::string& loader) {
-  TOCSIN_ASSIGN_OR_RETURN(libraries, list_libraries(path, loader));
+  TOCSIN_ASSIGN_OR_RETURN(libraries,
+                          list_libraries(path, loader, spec_.settings.limits.startup_timeout));
   for (const Path& library : libraries) TOCSIN_RETURN_IF_ERROR(add_file(library, FileRole::Code));
   std::ignore = add_file("/etc/ld.so.cache", FileRole::Support);  // The loader works without it.
   return add_file(loader, FileRole::Code);

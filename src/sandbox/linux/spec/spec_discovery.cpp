@@ -16,10 +16,16 @@ namespace {
 
 namespace filesystem = std::filesystem;
 
+constexpr std::int64_t kStartTimeResolutionNs = 20'000'000;
 constexpr int kMaxStartCount = 32;
 constexpr std::size_t kMaxCandidateCount = 2048;
 
 bool is_host_directory(const Path& path) { return S_ISDIR(read_file_metadata(path).mode); }
+
+bool has_same_content(int first, int second) {
+  return read_file_metadata(first).size_bytes == read_file_metadata(second).size_bytes &&
+         read_open_file(first).value_or("") == read_open_file(second).value_or("");
+}
 
 // Two specs with equal results look the same to a replica.
 auto list_entries(const ReplicaSpec& spec) {
@@ -34,6 +40,7 @@ class SpecDiscovery {
   SpecDiscovery(const ReplicaSpec& spec, std::vector<std::string> private_paths,
                 std::int64_t start_time_ns)
       : builder_(spec, std::move(private_paths)), start_time_ns_(start_time_ns) {
+    builder_.set_installation_time(start_time_ns);
     for (const auto& [path, file] : spec.files) {
       if (file.role == FileRole::Code && file.descriptor) running_files_[path] = file;
     }
@@ -42,15 +49,30 @@ class SpecDiscovery {
   Result<ReplicaSpec> discover_spec() {
     TOCSIN_RETURN_IF_ERROR(add_running_code());
     TOCSIN_RETURN_IF_ERROR(builder_.add_configured_paths());
+    std::vector<FileDescriptor> extracted_libraries;
     ReplicaSpec trial_spec = make_trial_spec();
     for (int start_count = 0; start_count < kMaxStartCount; ++start_count) {
-      TOCSIN_ASSIGN_OR_RETURN(accesses, probe_replica_start(trial_spec));
+      TOCSIN_ASSIGN_OR_RETURN(start, probe_replica_start(trial_spec));
       created_paths_.clear();
-      for (const PathAccess& access : accesses) add_access(access);
+      for (const PathAccess& access : start.accesses) add_access(access);
+      extracted_libraries = std::move(start.extracted_libraries);
       const ReplicaSpec previous_spec = std::exchange(trial_spec, make_trial_spec());
       if (list_entries(trial_spec) == list_entries(previous_spec)) break;
     }
-    return finish_spec(builder_);
+    // A library that the live start wrote within its first clock tick seems to be installed.
+    std::set<std::string> copy_paths;
+    for (FileDescriptor& library : extracted_libraries) {
+      for (const auto& [path, file] : running_files_) {
+        if (read_creation_time_ns(fmt::format("/proc/self/fd/{}", file.descriptor->get())) >
+                start_time_ns_ - kStartTimeResolutionNs &&
+            has_same_content(file.descriptor->get(), library.get()))
+          copy_paths.insert(path);
+      }
+      TOCSIN_RETURN_IF_ERROR(builder_.add_extracted_library(std::move(library)));
+    }
+    ReplicaSpec spec = finish_spec(builder_);
+    for (const std::string& path : copy_paths) spec.files.erase(path);
+    return spec;
   }
 
  private:
@@ -156,7 +178,7 @@ class SpecDiscovery {
   }
 
   [[nodiscard]] bool is_installed(const FileDescriptor& file) const {
-    return is_installed_file(file.get(), builder_.get_spec().user_id, start_time_ns_);
+    return builder_.is_installed(file.get());
   }
 
   [[nodiscard]] static bool is_executable(const FileDescriptor& file) {

@@ -1,7 +1,13 @@
 #include "sandbox/linux/spec/start_probe.h"
 
+#include <sys/mman.h>
+#include <sys/syscall.h>
+
 #include <csignal>
 
+#include "platform/linux/io/open_file.h"
+#include "platform/linux/process/procfs.h"
+#include "sandbox/linux/confinement/replica_root.h"
 #include "sandbox/linux/confinement/sandbox.h"
 #include "sandbox/linux/confinement/syscall_policy.h"
 #include "sandbox/linux/spec/host_paths.h"
@@ -9,27 +15,46 @@
 namespace tocsin {
 namespace {
 
+constexpr std::size_t kMaxExtractedLibraryCount = 256;
 constexpr std::size_t kMaxAccessCount = 4 * kMaxReplicaFileCount;
 
-std::optional<PathAccess> read_path_access(int task_id) {
-  const auto registers = read_registers(task_id);
-  if (!registers || !is_at_syscall_exit(task_id)) return std::nullopt;
-  const std::optional<Path> path = read_path_argument(task_id, *registers);
+Result<FileDescriptor> open_extracted_library(const ReplicaSpec& spec, int task_id,
+                                              const Registers& registers) {
+  const std::string link_name = fmt::format("fd/{}", static_cast<int>(registers.r8));
+  const std::string path = read_task_link(task_id, link_name);
+  if (spec.files.contains(path) || !is_within_any_directory(path, spec.scratch_directories) ||
+      is_within_any_directory(path, spec.runtime_directories)) {
+    return make_error("path={} is installed", path);
+  }
+  return open_regular_file(fmt::format("/proc/{}/{}", task_id, link_name));
+}
+
+std::optional<PathAccess> read_path_access(int task_id, const Registers& registers) {
+  const std::optional<Path> path = read_path_argument(task_id, registers);
   if (!path || is_kernel_path(path->lexically_normal())) return std::nullopt;
-  const auto result = static_cast<std::int64_t>(registers->rax);
-  return PathAccess{*path, get_access_kind(*registers), result < 0 ? static_cast<int>(-result) : 0};
+  const auto result = static_cast<std::int64_t>(registers.rax);
+  return PathAccess{*path, get_access_kind(registers), result < 0 ? static_cast<int>(-result) : 0};
 }
 
 }  // namespace
 
-Result<std::vector<PathAccess>> probe_replica_start(const ReplicaSpec& spec) {
+Result<ProbedStart> probe_replica_start(const ReplicaSpec& spec) {
   TOCSIN_ASSIGN_OR_RETURN(policy, compile_replica_policy(spec.user_id == 0));
   SandboxContext context{spec, std::move(policy), {}, SignalReceiver({SIGCHLD}), {}};
-  std::vector<PathAccess> accesses;
+  ProbedStart start;
+  auto& accesses = start.accesses;
   std::set<PathAccess> known_accesses;
   context.has_start_failed = true;  // Stops the replica at each syscall.
   context.on_startup_syscall = [&](int task_id) {
-    const std::optional<PathAccess> access = read_path_access(task_id);
+    const auto registers = read_registers(task_id);
+    if (!registers || !is_at_syscall_exit(task_id)) return;
+    if (registers->orig_rax == SYS_mmap && (registers->rdx & PROT_EXEC) != 0 &&
+        start.extracted_libraries.size() < kMaxExtractedLibraryCount) {
+      if (auto file = open_extracted_library(spec, task_id, *registers);
+          file && is_elf_file(file->get()))
+        start.extracted_libraries.push_back(std::move(*file));
+    }
+    const std::optional<PathAccess> access = read_path_access(task_id, *registers);
     if (access && accesses.size() < kMaxAccessCount && known_accesses.insert(*access).second)
       accesses.push_back(*access);
   };
@@ -38,7 +63,7 @@ Result<std::vector<PathAccess>> probe_replica_start(const ReplicaSpec& spec) {
   pollfd no_descriptor{-1, 0, 0};
   while (sandbox->advance_state() && sandbox->get_state() == Sandbox::State::Starting)
     context.wait_for_activity(no_descriptor, sandbox->get_advance_timeout());
-  return accesses;
+  return start;
 }
 
 }  // namespace tocsin

@@ -12,12 +12,17 @@ struct PathAccess {
   AccessKind kind = AccessKind::Lookup;
   int error_number = 0;  // 0 if the call succeeded.
 
-  auto operator<=>(const PathAccess&) const = default;
+  auto operator<=>(const PathAccess&) const = default;  // NOLINT(modernize-use-nullptr)
+};
+
+struct ProbedStart {
+  std::vector<PathAccess> accesses;                 // Distinct, in the order of the calls.
+  std::vector<FileDescriptor> extracted_libraries;  // Those that it wrote and then mapped as code.
 };
 
 // Starts one confined replica, which gets no input, and kills it once it waits for input or fails.
-// Returns its distinct calls with a path, in order. An error means that no sandbox can be created.
+// An error means that no sandbox can be created.
 // The caller must be single-threaded and have no other child.
-[[nodiscard]] Result<std::vector<PathAccess>> probe_replica_start(const ReplicaSpec& spec);
+[[nodiscard]] Result<ProbedStart> probe_replica_start(const ReplicaSpec& spec);
 
 }  // namespace tocsin
