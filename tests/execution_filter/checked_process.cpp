@@ -25,6 +25,18 @@ std::string find_zlib(const ReplicaSpec& build) {
 
 }  // namespace
 
+ExecutionCheck make_function_check(CheckKind kind, const ModuleImage& image,
+                                   const std::string& module, std::string_view function) {
+  std::uint64_t offset = image.find_export(function).value();
+  for (const Instruction& instruction : require_value(decode_fragment(image, offset))) {
+    if (kind == CheckKind::Transfer && instruction.indirect_target &&
+        find_imported_callee(image, instruction).empty()) {
+      offset = instruction.offset;
+    }
+  }
+  return {kind, {module, offset}, hash_function_code(image, offset)};
+}
+
 FixtureClient::FixtureClient(const Endpoint& endpoint)
     : socket_(require_value(create_replay_client(Protocol::Tcp))) {
   fcntl(socket_.get(), F_SETFL, 0);
@@ -78,15 +90,7 @@ CheckedProcess::~CheckedProcess() {
 ExecutionCheck CheckedProcess::make_check(CheckKind kind, std::string_view function) {
   for (const std::string& module : {Path(build_.program).filename().string(), find_zlib(build_)}) {
     const ModuleImage& image = *images_.find_module(module);
-    std::optional<std::uint64_t> offset = image.find_export(function);
-    if (!offset) continue;
-    for (const Instruction& instruction : require_value(decode_fragment(image, *offset))) {
-      if (kind == CheckKind::Transfer && instruction.indirect_target &&
-          find_imported_callee(image, instruction).empty()) {
-        offset = instruction.offset;
-      }
-    }
-    return {kind, {module, *offset}, hash_function_code(image, *offset)};
+    if (image.find_export(function)) return make_function_check(kind, image, module, function);
   }
   throw std::runtime_error(fmt::format("function={} is not exported", function));
 }

@@ -10,6 +10,11 @@
 
 namespace tocsin {
 
+// `function` is an export. A Transfer check is at its indirect branch.
+[[nodiscard]] ExecutionCheck make_function_check(CheckKind kind, const ModuleImage& image,
+                                                 const std::string& module,
+                                                 std::string_view function);
+
 // A blocking connection to overflow_service.cpp.
 class FixtureClient {
  public:
@@ -32,7 +37,7 @@ class CheckedProcess {
                  HookEntry entry = HookEntry::Jump);
   ~CheckedProcess();
 
-  // `function` is exported by the fixture or by zlib. A Transfer check is at its indirect branch.
+  // `function` is exported by the fixture or by zlib.
   [[nodiscard]] ExecutionCheck make_check(CheckKind kind, std::string_view function);
   // For the command REGION_WRITER.
   [[nodiscard]] std::vector<ExecutionCheck> make_overflow_checks(const std::string& region,

@@ -16,6 +16,7 @@
 #include <unistd.h>
 #include <zlib.h>
 
+#include <csignal>
 #include <cstdio>
 #include <cstdlib>
 #include <cstring>
@@ -321,6 +322,22 @@ EXPORTED long call_pointer(Request request) {
                         : reinterpret_cast<long (*)(const char*, size_t)>(strnlen);
   copy_shared(record.name, request);
   return 1 + record.describe(record.name, request.length);
+}
+
+EXPORTED long handle_sigtrap(Request /*request*/) {
+  return signal(SIGTRAP, [](int) {}) == SIG_ERR;
+}
+
+// Returns 1 if SIGTRAP is still blocked and handled after call_pointer.
+EXPORTED long call_with_blocked_signals(Request request) {
+  sigset_t signals;
+  sigfillset(&signals);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  call_pointer(request);
+  struct sigaction action {};
+  sigaction(SIGTRAP, nullptr, &action);
+  pthread_sigmask(SIG_BLOCK, nullptr, &signals);
+  return action.sa_handler != SIG_DFL && sigismember(&signals, SIGTRAP) == 1;
 }
 
 EXPORTED long jump_to_pointer(Request request) {

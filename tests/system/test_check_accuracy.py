@@ -306,7 +306,16 @@ def test_check_keeps_the_handler_of_a_blocked_sigtrap(start_toy):
     assert wait_until(lambda: run_session(get_backend_port(host), b"b" * 90)) == [b"OK 1"]
 
 
-@pytest.mark.parametrize("worker", ["run_in_thread", "run_in_child"])
+@pytest.mark.parametrize(
+    "worker",
+    [
+        "run_in_child",
+        "run_in_thread",
+        "run_in_thread -DHAS_NO_HANDLER",
+        "run_in_thread -DBLOCKS_ONLY_SIGTRAP",
+        "run_in_thread -DBLOCKS_ALL_BUT_SIGTRAP",
+    ],
+)
 def test_check_keeps_the_signal_state_of_a_worker(start_toy, worker):
     host = start_toy("blocked_signals.c", f"-pthread -DRUN_WORKER={worker}")
     expected = run_session(host.port, b"b" * 90)

@@ -10,7 +10,7 @@
 #include "execution_filter/linux/module_versions.h"
 #include "execution_filter/linux/patching/memory_lock.h"
 #include "execution_filter/linux/patching/runtime_state.h"
-#include "execution_filter/linux/signal_handler_keeper.h"
+#include "execution_filter/linux/signal_state_restorer.h"
 #include "execution_filter/linux/stop_analysis.h"
 #include "platform/clock.h"
 #include "platform/linux/io/open_file.h"
@@ -26,6 +26,7 @@ struct AddressSpace {
   PatchedProcess patches;
   bool is_outdated = false;
   bool is_uncertain = false;       // It was copied while its parent was being changed.
+  bool is_adopted = false;         // The tracer has not seen its start.
   bool has_refused_plans = false;  // With kInjectionRefusal.
   std::uint64_t update_count = 0;
   ModuleVersions versions;
@@ -93,9 +94,13 @@ class Enforcer final : public ExecutionFilterEnforcer {
     confinement_.observe_event(event);
     const EnforcerResponse response = dispatch_event(event);
     if (!response.is_consumed) {
-      signal_handlers_.observe_event(event);
+      signal_states_.observe_event(event);
     } else if (event.kind == TaskEventKind::Signal && !response.hit) {
-      signal_handlers_.restore_handler(event, get_task(event.task_id).process_id, confinement_);
+      const Task& task = get_task(event.task_id);
+      suspend_seccomp(event.task_id, true);
+      signal_states_.restore_state(event, task.process_id,
+                                   task.space->patches.get_runtime_address());
+      suspend_seccomp(event.task_id, false);
     }
     // Any stop cancels an interrupt. A group-stop ends with an Interrupted event by itself.
     const auto task = tasks_.find(event.task_id);
@@ -108,7 +113,7 @@ class Enforcer final : public ExecutionFilterEnforcer {
     const std::vector<MemoryMapping> mappings = read_memory_mappings(task_id);
     if (!plans_.images || mappings.empty()) return false;
     AddressSpace& space = *get_task(task_id).space;
-    space.is_outdated = true;
+    space.is_outdated = space.is_adopted = true;
     update_time_ = get_current_time();
     for (const MemoryMapping& mapping : mappings) {
       if (!mapping.is_executable || mapping.inode == 0) continue;
@@ -274,8 +279,12 @@ class Enforcer final : public ExecutionFilterEnforcer {
       }
     };
     const FilterPlans& plans = get_plans(space);
+    suspend_seccomp(task_id, true);
     space.patches.apply_plans(task_id, plans.functions, *plans.images, confinement_,
                               handle_failure);
+    if (space.is_adopted && space.patches.has_active_patch())
+      signal_states_.read_actions(task_id, task.process_id, space.patches.get_runtime_address());
+    suspend_seccomp(task_id, false);
     ++space.update_count;
     space.is_outdated = task.is_loading_module = false;
   }
@@ -394,7 +403,7 @@ class Enforcer final : public ExecutionFilterEnforcer {
   std::map<int, Task> tasks_;
   TimePoint update_time_;
   ServiceConfinement confinement_;
-  SignalHandlerKeeper signal_handlers_;
+  SignalStateRestorer signal_states_{confinement_};
 };
 
 }  // namespace

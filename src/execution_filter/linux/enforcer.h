@@ -68,6 +68,8 @@ class ExecutionFilterEnforcer {
 
   // If set, it runs just before a hit ends the process of the stopped task.
   std::function<void(int task_id)> on_fatal_hit;
+  // Called before and after system calls may be injected, by a tracer that has the privilege.
+  std::function<void(int task_id, bool is_suspended)> suspend_seccomp = [](int, bool) {};
 };
 
 }  // namespace tocsin

@@ -4,6 +4,7 @@
 
 #include "observer/linux/cgroup_processes.h"
 #include "platform/clock.h"
+#include "platform/linux/process/threads.h"
 
 namespace tocsin {
 namespace {

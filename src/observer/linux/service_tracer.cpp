@@ -10,6 +10,7 @@
 
 #include "observer/linux/exec_breakpoints.h"
 #include "platform/clock.h"
+#include "platform/linux/process/threads.h"
 
 namespace tocsin {
 namespace {
@@ -27,21 +28,6 @@ constexpr int kMaxEventBatchCount = 256;
 // After a detach these would end or stop the process.
 constexpr std::uint64_t kTracerSignalMask =
     1U << (SIGTRAP - 1) | 1U << (SIGILL - 1) | 1U << (SIGSEGV - 1) | 1U << (SIGSTOP - 1);
-
-std::set<int> list_threads(int process_id) {
-  std::set<int> task_ids;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/task", process_id), error);
-       !error && entry != std::filesystem::directory_iterator(); entry.increment(error)) {
-    task_ids.insert(std::stoi(entry->path().filename()));
-  }
-  return task_ids;
-}
-
-bool has_ended(int task_id) {
-  const char state = read_task_state(task_id);
-  return state == 'Z' || state == 'X';
-}
 
 // Such a child gets its patches with its parent, and is about to call execve or to exit.
 bool is_vfork_child(int process_id) {
@@ -70,11 +56,13 @@ bool is_exec_entry(const TaskEvent& event) {
 
 }  // namespace
 
-int find_live_thread(int process_id) {
-  if (!has_ended(process_id)) return process_id;
-  const std::set<int> task_ids = list_threads(process_id);
-  const auto task_id = std::ranges::find_if_not(task_ids, has_ended);
-  return task_id == task_ids.end() ? process_id : *task_id;
+ServiceTracer::ServiceTracer(const ModuleHolds& holds, LiveFilters::EventSink report_event)
+    : holds_(holds), filters_(task_ids_, std::move(report_event)) {
+  // The service's own filter might kill it for an injected call.
+  filters_.get_enforcer().suspend_seccomp = [](int task_id, bool is_suspended) {
+    ptrace(PTRACE_SETOPTIONS, task_id, nullptr,
+           kTraceOptions | (is_suspended ? PTRACE_O_SUSPEND_SECCOMP : 0));
+  };
 }
 
 bool ServiceTracer::update_processes(const std::set<int>& process_ids,
@@ -136,7 +124,7 @@ std::set<int> ServiceTracer::seize_threads(int process_id) {
     }
     const Error error = make_system_error("cannot trace pid={}", process_id).value();
     // The child of a traced task is traced already, and its parent's event announces it.
-    if (!is_unreaped_task(task_id) && !has_ended(task_id))
+    if (!is_unreaped_task(task_id) && !has_task_ended(task_id))
       untraceable_processes_[process_id] = error.message;
     return true;
   });
@@ -154,7 +142,7 @@ bool ServiceTracer::queue_first_events(std::set<int> task_ids) {
     }
     pollfd entry{get_descriptor(), POLLIN, 0};
     if (task_ids.empty() || poll_descriptors({&entry, 1}, kBlockedThreadTimeout)) continue;
-    std::erase_if(task_ids, has_ended);
+    std::erase_if(task_ids, has_task_ended);
     const bool is_any_runnable =
         std::ranges::any_of(task_ids, [](int task_id) { return read_task_state(task_id) != 'D'; });
     if (!is_any_runnable || get_current_time() - start_time > kRunnableThreadTimeout) break;
@@ -226,7 +214,13 @@ void ServiceTracer::handle_event(TaskEvent event) {
   if (!tasks_.contains(task_id)) add_task(task_id, {read_status_number(task_id, "Tgid")});
   Task& task = tasks_.at(task_id);
 
-  if (is_hold_signal(event)) event = {task_id, TaskEventKind::Interrupted};
+  if (is_hold_signal(event)) {
+    // ModuleHolds also stops a task after rt_sigaction, whose arguments are then still intact.
+    const bool is_sigaction =
+        event.value == SIGSTOP &&
+        read_registers(task_id).value_or(Registers{}).orig_rax == SYS_rt_sigaction;
+    event = {task_id, is_sigaction ? TaskEventKind::Seccomp : TaskEventKind::Interrupted};
+  }
   if (event.kind == TaskEventKind::Interrupted && holds_.take_hold(task.process_id))
     update_processes({task.process_id});
   if (enter_exec_call(event) || (task.is_awaiting_exec && is_exec_entry(event))) {
@@ -270,11 +264,7 @@ void ServiceTracer::add_child(const TaskEvent& event, const Task& parent) {
 
 bool ServiceTracer::update_task(const TaskEvent& event, Task& task) {
   const int task_id = event.task_id;
-  // The service's own filter might kill it for an injected call. Its own code does not run here.
-  ptrace(PTRACE_SETOPTIONS, task_id, nullptr, kTraceOptions | PTRACE_O_SUSPEND_SECCOMP);
   filters_.handle_event(event);
-  ptrace(PTRACE_SETOPTIONS, task_id, nullptr, kTraceOptions);
-
   const ExecutionFilterEnforcer& enforcer = filters_.get_enforcer();
   const bool checks_calls = enforcer.checks_calls(task_id);
   if (checks_calls && !breakpoint_process_ids_) breakpoint_process_ids_.emplace();

@@ -14,9 +14,6 @@
 
 namespace tocsin {
 
-// Returns the main thread, or another one if that has exited. Only such a task shows the memory.
-[[nodiscard]] int find_live_thread(int process_id);
-
 // Traces processes that Tocsin did not start, and their descendants, for as long as they have
 // checks. It detaches from a process that has none, such as a child after its execve. The kernel
 // kills the traced processes when the caller exits, because their checks need a tracer.
@@ -26,8 +23,7 @@ namespace tocsin {
 class ServiceTracer {
  public:
   // `holds` must outlive this object.
-  ServiceTracer(const ModuleHolds& holds, LiveFilters::EventSink report_event)
-      : holds_(holds), filters_(task_ids_, std::move(report_event)) {}
+  ServiceTracer(const ModuleHolds& holds, LiveFilters::EventSink report_event);
 
   // Stops all threads of the processes, seizing those that are not traced, and ends their holds.
   // It then calls change_filters, if set. None of them runs again before it has its checks.

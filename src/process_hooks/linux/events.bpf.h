@@ -22,11 +22,11 @@ struct {
   __array(values, struct EventRing);
 } event_rings SEC(".maps");
 
-// Returns the current process's ID in the PID namespace of the service's observer, or 0.
-static __noinline __u32 get_process_id(__u32 service_id) {
+// Returns the ID of the task's process in the PID namespace of the service's observer, or 0.
+static __noinline __u32 get_process_id(__u32 service_id, const struct task_struct* task) {
   const struct ObserverRecord* observer = bpf_map_lookup_elem(&service_observers, &service_id);
   if (!observer) return 0;
-  const struct pid* pid = bpf_get_current_task_btf()->group_leader->thread_pid;
+  const struct pid* pid = task->group_leader->thread_pid;
   const __u32 deepest_level = pid->level;
   const char* numbers = (const char*)pid + bpf_core_field_offset(pid->numbers);
   for (__u32 level = 0; level < kMaxPidNamespaceLevel && level <= deepest_level; ++level) {
@@ -46,7 +46,7 @@ static __always_inline void submit_event(__u32 service_id, enum ProcessEventType
   event->time_ns = bpf_ktime_get_boot_ns();
   event->lost_event_count = observer->lost_event_count;
   event->type = type;
-  event->process_id = get_process_id(service_id);
+  event->process_id = get_process_id(service_id, bpf_get_current_task_btf());
   const bool has_space =
       type == kCrashEvent ||
       bpf_ringbuf_query(ring, BPF_RB_AVAIL_DATA) + event_bytes < kEventRingBytes / 4 * 3;

@@ -53,6 +53,7 @@ struct task_struct {
   struct pid* thread_pid;
   __u64 start_time;
   struct files_struct* files;
+  struct task_struct* parent;  // The tracer, if there is one.
   unsigned int ptrace;
   int exit_code;
   sigset_t blocked;

@@ -6,8 +6,9 @@
 
 char LICENSE[] SEC("license") = "GPL";  // The kernel requires it for the helpers used here.
 
-enum { SYS_mmap = 9, SYS_execve = 59, SYS_execveat = 322 };
-enum { PROT_EXEC = 4, MAP_ANONYMOUS = 0x20, SIGSTOP = 19 };
+enum { SYS_mmap = 9, SYS_rt_sigaction = 13, SYS_execve = 59, SYS_execveat = 322 };
+enum { PROT_EXEC = 4, MAP_ANONYMOUS = 0x20 };
+enum { SIGILL = 4, SIGTRAP = 5, SIGSEGV = 11, SIGSTOP = 19 };
 
 struct {
   __uint(type, BPF_MAP_TYPE_HASH);
@@ -31,6 +32,13 @@ static __always_inline const struct file* find_mapped_file(const struct task_str
   const struct file* file = 0;
   bpf_probe_read_kernel(&file, sizeof file, files + (__u32)registers->r8);
   return file;
+}
+
+// The tracer restores these handlers after a check's trap.
+static __always_inline bool is_handler_change(const struct pt_regs* registers) {
+  if (registers->orig_rax != SYS_rt_sigaction || !registers->rsi) return false;
+  const int signal_number = registers->rdi;
+  return signal_number == SIGILL || signal_number == SIGTRAP || signal_number == SIGSEGV;
 }
 
 static __noinline __u64 hash_file_name(const struct file* file) {
@@ -59,9 +67,16 @@ int BPF_PROG(hold_process, const struct pt_regs* registers, long result) {
   if (!service_id) return 0;
   const struct task_struct* task = bpf_get_current_task_btf();
   const struct file* file = result >= 0 ? find_mapped_file(task, registers) : 0;
-  if ((!file && task->ptrace) || !bpf_map_lookup_elem(&held_modules, &service_id)) return 0;
+  const bool has_set_handler = result == 0 && is_handler_change(registers);
+  if (task->ptrace && !file && !has_set_handler) return 0;
+  const struct HeldModuleTable* table = bpf_map_lookup_elem(&held_modules, &service_id);
+  if (!table) return 0;
+  const bool is_traced =
+      task->ptrace && get_process_id(service_id, task->parent) == table->tracer_process_id;
+  if (is_traced && has_set_handler) bpf_send_signal_thread(SIGSTOP);
+  if (task->ptrace && !file) return 0;
 
-  const struct HeldProcess process = {service_id, get_process_id(service_id)};
+  const struct HeldProcess process = {service_id, get_process_id(service_id, task)};
   const __u64 start_time = task->group_leader->start_time;
   const __u64* held_start_time = bpf_map_lookup_elem(&held_processes, &process);
   // Someone else's SIGCONT lets a held process finish one more call, but not use its result.
@@ -70,7 +85,7 @@ int BPF_PROG(hold_process, const struct pt_regs* registers, long result) {
 
   const bool is_library = registers->orig_rax == SYS_mmap;
   const __u64 size_bytes = is_library ? BPF_CORE_READ(file, f_inode, i_size) : 0;
-  if (!is_held_module(service_id, hash_file_name(file), size_bytes, task->ptrace != 0)) return 0;
+  if (!is_held_module(service_id, hash_file_name(file), size_bytes, is_traced)) return 0;
   bpf_map_update_elem(&held_processes, &process, &start_time, BPF_ANY);
   bpf_send_signal_thread(SIGSTOP);
   struct ProcessEvent event = {};

@@ -116,7 +116,7 @@ Result<> ModuleHolds::set_modules(const std::vector<HeldModule>& modules) const 
     return make_error("module_count={} exceeds max_module_count={}", modules.size(),
                       int{kMaxHeldModuleCount});
   }
-  HeldModuleTable table{};
+  HeldModuleTable table{static_cast<std::uint32_t>(getpid())};
   for (const auto& [name, size_bytes, needs_tracer] : modules)
     table.entries[table.entry_count++] = {hash_module_name(name.c_str()), size_bytes, needs_tracer};
   if (bpf_map_update_elem(held_modules_.get(), &service_id_, &table, BPF_ANY) != 0)

@@ -13,13 +13,15 @@ namespace tocsin {
 struct HeldModule {
   std::string name;              // The file name, as in CodeAddress. If empty, any file matches.
   std::uint64_t size_bytes = 0;  // If not 0, a library of this size matches under any name.
-  bool needs_tracer = false;     // It holds only a process that is traced already.
+  bool needs_tracer = false;     // It holds only a process that the caller traces already.
 };
 
 // Has the kernel stop a service's process that executes or maps one of a list of modules, before it
 // runs that code. The process is then *held*: it gets a SIGSTOP with SI_KERNEL, and the service's
 // ring gets a kModuleHoldEvent. Unless it is traced, it stops again after each further system call
 // until take_hold. The lists and the holds are pinned, so they outlive every process of Tocsin.
+// A tracee of the list's author also gets that signal, without a hold, after it has changed its
+// action for SIGILL, SIGTRAP or SIGSEGV.
 //
 // The program runs after every system call of the machine, so it is attached only while some
 // service has a list. Needs root. Not thread-safe; any number of processes may use one directory.

@@ -14,7 +14,8 @@ struct HeldModuleEntry {
 
 // The value of held_modules, whose key is a service ID.
 struct HeldModuleTable {
-  __u64 entry_count;
+  __u32 tracer_process_id;
+  __u32 entry_count;
   struct HeldModuleEntry entries[kMaxHeldModuleCount];
 };
 

@@ -12,7 +12,7 @@
 #include <csignal>
 #include <cstdlib>
 
-#include "execution_filter/linux/signal_handler_keeper.h"
+#include "execution_filter/linux/signal_state_restorer.h"
 #include "platform/linux/confinement/namespaces.h"
 #include "platform/linux/process/ptrace.h"
 #include "platform/local_socket.h"

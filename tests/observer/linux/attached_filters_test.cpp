@@ -306,6 +306,16 @@ TEST_F(AttachedFiltersTest, patches_a_process_whose_seccomp_filter_kills_for_exe
   expect_checked("stack_memcpy");
 }
 
+TEST_F(AttachedFiltersTest, a_trap_keeps_a_signal_handler_from_before_or_after_the_seizure) {
+  ASSERT_EQ(run_command("handle_sigtrap"), 0);
+  ASSERT_THAT(set_checks({make_check(Transfer, program_, "call_pointer")}), IsEmpty());
+  // The first call of a target asks the tracer.
+  EXPECT_EQ(run_command("call_with_blocked_signals", "sum"), 1);
+  start_service();
+  ASSERT_EQ(run_command("handle_sigtrap"), 0);
+  EXPECT_EQ(run_command("call_with_blocked_signals", "sum"), 1);
+}
+
 TEST_F(AttachedFiltersTest, reports_a_process_that_has_another_tracer_until_that_is_gone) {
   ASSERT_EQ(ptrace(PTRACE_SEIZE, get_service_id(), nullptr, 0), 0);
   EXPECT_THAT(set_checks(program_checks_), ElementsAre(Pair(BugId(), HasSubstr("already traced"))));

@@ -2,7 +2,6 @@
 
 #include <sys/wait.h>
 
-#include "execution_filter/linux/code/function_code.h"
 #include "platform/inet_socket.h"
 #include "platform/linux/io/open_file.h"
 #include "platform/linux/network/replica_network.h"
@@ -85,8 +84,7 @@ void FilterEnvironment::replace_file(const Path& path) {
 ExecutionCheck FilterEnvironment::make_check(CheckKind kind, const Path& module,
                                              std::string_view function) {
   const ModuleImage image(require_value(ElfFile::open(module)));
-  const std::uint64_t offset = image.find_export(function).value();
-  return {kind, {module.filename(), offset}, hash_function_code(image, offset)};
+  return make_function_check(kind, image, module.filename(), function);
 }
 
 std::map<BugId, std::string> FilterEnvironment::set_checks(

@@ -200,7 +200,8 @@ struct State {
   std::uint64_t vsnprintf_address;
   // No patch is left, so the tracer may be gone. A thread can still be inside a trampoline.
   std::uint64_t is_disabled;
-  std::uint64_t code_version;     // Counts writes to executed bytes.
+  std::array<std::uint64_t, 4> scratch;  // For the arguments of the tracer's injected calls.
+  std::uint64_t code_version;            // Counts writes to executed bytes.
   std::uint64_t skip_generation;  // The tracer increments it after a request with a skipped write.
   std::uint64_t region_count;
   std::array<Region, 512> regions;
