@@ -38,7 +38,7 @@ The probes' installation includes loading their program, which a product would d
 
 **Seizing won on the first criterion.** A probe belongs to an inode, so a package upgrade that keeps the bug removes the filter.
 Closing that gap needs a program that stops a process at the `mmap` of a file name, and with that program the patcher needs no
-probe. The mix has the same gap, and adds a trap to each call. Uprobes would also need a second implementation of the 900-line runtime, without
+probe. The mix has the same gap, and adds a trap to each call. Uprobes would also need a second implementation of the 1,100-line runtime, without
 its heap walk and its questions to the tracer, and they trap in replicas and in other users of the file.
 
 What uprobes do better: the death of Tocsin costs no restart, and they interrupt no system call.
@@ -49,7 +49,7 @@ What uprobes do better: the death of Tocsin costs no restart, and they interrupt
 |---|---|
 | Inject a seccomp filter at the seizure | Not built. It cannot be removed, and without a tracer its calls fail with `ENOSYS`, so `filter disable` could never detach. |
 | Trace every process of the cgroup | Not built. A restart by systemd descends from none of them, and every helper would die with the tracer. |
-| `sched_process_exec` and `vm_unmapped_area` | The first plan, because both are free for other calls. Dropped before it was built: for a library with a large segment alignment, glibc 2.35 reserves anonymous memory and maps the file with `MAP_FIXED`, which that tracepoint does not see. And one `SIGCONT`, which systemd sends with each `SIGTERM`, would release the process unchecked. |
+| `sched_process_exec` and `vm_unmapped_area` | The first plan, because both are free for other calls. Dropped before it was built: for a library with a large segment alignment, glibc reserves anonymous memory and maps the file with `MAP_FIXED`, which that tracepoint does not see. And one `SIGCONT`, which systemd sends with each `SIGTERM`, would release the process unchecked. |
 | `sys_exit` | Chosen. It sees `execve` and every executable `mmap`, and stops a continued process again at its next call. |
 
 `sys_exit` runs for every system call of the machine, so it is attached only while some service has a filter. It then adds 28 to 37 ns to a

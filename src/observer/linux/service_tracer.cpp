@@ -54,6 +54,19 @@ bool is_exec_entry(const TaskEvent& event) {
          (registers->orig_rax == SYS_execve || registers->orig_rax == SYS_execveat);
 }
 
+// Returns the event that the supervisor's tracer would have got from its seccomp filter or its own
+// interrupt. Resuming the task then delivers no signal.
+TaskEvent translate_event(const TaskEvent& event, bool is_awaiting_exec) {
+  if (enter_exec_call(event) || (is_awaiting_exec && is_exec_entry(event)))
+    return {event.task_id, TaskEventKind::Seccomp};
+  if (!is_hold_signal(event)) return event;
+  // ModuleHolds also stops a task after rt_sigaction, whose arguments are then still intact.
+  const bool is_sigaction =
+      event.value == SIGSTOP &&
+      read_registers(event.task_id).value_or(Registers{}).orig_rax == SYS_rt_sigaction;
+  return {event.task_id, is_sigaction ? TaskEventKind::Seccomp : TaskEventKind::Interrupted};
+}
+
 }  // namespace
 
 ServiceTracer::ServiceTracer(const ModuleHolds& holds, LiveFilters::EventSink report_event)
@@ -214,19 +227,9 @@ void ServiceTracer::handle_event(TaskEvent event) {
   if (!tasks_.contains(task_id)) add_task(task_id, {read_status_number(task_id, "Tgid")});
   Task& task = tasks_.at(task_id);
 
-  if (is_hold_signal(event)) {
-    // ModuleHolds also stops a task after rt_sigaction, whose arguments are then still intact.
-    const bool is_sigaction =
-        event.value == SIGSTOP &&
-        read_registers(task_id).value_or(Registers{}).orig_rax == SYS_rt_sigaction;
-    event = {task_id, is_sigaction ? TaskEventKind::Seccomp : TaskEventKind::Interrupted};
-  }
+  event = translate_event(event, task.is_awaiting_exec);
   if (event.kind == TaskEventKind::Interrupted && holds_.take_hold(task.process_id))
     update_processes({task.process_id});
-  if (enter_exec_call(event) || (task.is_awaiting_exec && is_exec_entry(event))) {
-    event = {task_id, TaskEventKind::Seccomp};
-    task.is_awaiting_exec = false;
-  }
   timeouts_.observe_event(event);
   transfers_.observe_event(event);
   if (event.is_task_creation()) add_child(event, task);
