@@ -11,7 +11,15 @@ using guard_wire::Response;
 
 constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(100);
 
-Result<> set_backend(ServiceContext& service, const Command& command, FileDescriptor flag_file) {
+std::vector<ListenerSettings> list_ports(const Command& command) {
+  std::vector<ListenerSettings> ports;
+  for (const guard_wire::Route& route : command.routes())
+    ports.push_back(
+        {route.is_udp() ? Protocol::Udp : Protocol::Tcp, decode_message(route.backend())});
+  return ports;
+}
+
+Result<> set_routes(ServiceContext& service, const Command& command) {
   decltype(service.routes) routes;
   for (const guard_wire::Route& route : command.routes()) {
     TOCSIN_ASSIGN_OR_RETURN(target, to_socket_address(decode_message(route.backend())));
@@ -23,6 +31,11 @@ Result<> set_backend(ServiceContext& service, const Command& command, FileDescri
   }
   service.routes = std::move(routes);
   ++service.route_generation;
+  return {};
+}
+
+Result<> set_backend(ServiceContext& service, const Command& command, FileDescriptor flag_file) {
+  if (service.kernel_path == nullptr) TOCSIN_RETURN_IF_ERROR(set_routes(service, command));
   const Endpoint endpoint = decode_message(command.backend());
   std::optional<SocketAddress> backend;
   if (!endpoint.address.empty()) {
@@ -32,6 +45,8 @@ Result<> set_backend(ServiceContext& service, const Command& command, FileDescri
     backend = address;
     service.gate.build_flag = std::move(flag);
     service.gate.has_filters = true;
+    if (service.kernel_path != nullptr)
+      service.kernel_path->handle_service_start(list_ports(command));
   }
   if (std::exchange(service.backend, backend) != backend) ++service.backend_generation;
   service.wake_waiting_sessions();
@@ -84,7 +99,9 @@ Result<> execute_service_command(ServiceContext& service, const Command& command
                                       decode_message(command.verdict()));
       return {};
     case Command::kQuerySessions:
-      encode_messages(service.log.get_recent_sessions(get_current_time()),
+      encode_messages(service.kernel_path != nullptr
+                          ? service.kernel_path->get_recent_sessions()
+                          : service.log.get_recent_sessions(get_current_time()),
                       response.mutable_sessions());
       return {};
     case Command::kQueryFilterHits:
@@ -144,6 +161,11 @@ void GuardServer::handle_command(const Command& command) {
   }
   guard_wire::Report report;
   const Result<> result = execute_command(command, *report.mutable_response());
+  services_.visit_services([&](ServiceContext& service) {
+    if (service.kernel_path != nullptr &&
+        (command.service().empty() || command.service() == service.settings.name))
+      service.kernel_path->publish_state();
+  });
   if (!result) report.mutable_response()->set_error(result.error().message);
   if (command.needs_response()) {
     agent_.send_report(report);
@@ -171,6 +193,11 @@ Result<> GuardServer::execute_command(const Command& command, Response& response
   ServiceContext* service = services_.find_service(command.service());
   if (service == nullptr) return make_error("service \"{}\" is not configured", command.service());
   if (command.has_backend()) return set_backend(*service, command, std::move(descriptor));
+  if (command.has_kernel_channel()) {
+    if (service->kernel_path != nullptr)
+      return service->kernel_path->open_channel(std::move(descriptor));
+    return make_error("service \"{}\" has data_path=\"proxy\"", command.service());
+  }
   if (command.has_screener()) {
     service->screening.attach_screener(command.screener(), std::move(descriptor));
     return {};
@@ -179,7 +206,8 @@ Result<> GuardServer::execute_command(const Command& command, Response& response
 }
 
 Result<> GuardServer::configure_services(const guard_wire::Configuration& message) {
-  if (message.version() != kGuardProtocolVersion) {
+  if (message.version() != kGuardProtocolVersion &&
+      message.version() != kKernelPathProtocolVersion) {
     return make_error("the agent has protocol version={} and the guard has {}; restart the guard",
                       message.version(), kGuardProtocolVersion);
   }

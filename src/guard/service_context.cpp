@@ -100,10 +100,12 @@ void ServiceContext::count_overflows(int descriptor, std::uint32_t& counted_over
 }
 
 bool ServiceContext::draw_shadow_sample() {
+  if (kernel_path != nullptr) return false;  // The kernel draws them.
   return std::bernoulli_distribution(settings.shadow_share)(shadow_generator_);
 }
 
-void ServiceContext::send_shadow_sample(const LoggedSession& session) {
+void ServiceContext::send_shadow_sample(const SessionLog& session_log,
+                                        const LoggedSession& session) {
   const std::size_t cost = session.record.get_view().bytes.size() + kShadowSampleOverheadBytes;
   if (session.record.empty() || !resources.agent.has_capacity() ||
       !shadow_limiter_.admit_event(get_current_time(), cost)) {
@@ -111,7 +113,7 @@ void ServiceContext::send_shadow_sample(const LoggedSession& session) {
   }
   guard_wire::Report report;
   report.set_service(settings.name);
-  *report.mutable_shadow_sample() = encode_message(log.describe_session(session));
+  *report.mutable_shadow_sample() = encode_message(session_log.describe_session(session));
   resources.agent.send_report(report);
 }
 
@@ -125,6 +127,7 @@ GuardServiceStatus ServiceContext::get_status() const {
                             .session_log_bytes = log.get_allocated_bytes(),
                             .counters = counters};
   screening.fill_status(status);
+  if (kernel_path != nullptr) kernel_path->fill_status(status);
   return status;
 }
 

@@ -8,6 +8,7 @@
 #include "guard/control/agent_channel.h"
 #include "guard/inspection/block_statistics.h"
 #include "guard/inspection/session_inspector.h"
+#include "guard/kernel/kernel_path.h"
 #include "guard/proxy/route_selection.h"
 #include "guard/proxy/session_capacity.h"
 #include "guard/proxy/source_port_pool.h"
@@ -52,7 +53,7 @@ class ServiceContext : public InspectionContext {
                     bool is_screened);
 
   [[nodiscard]] bool draw_shadow_sample();
-  void send_shadow_sample(const LoggedSession& session);
+  void send_shadow_sample(const SessionLog& session_log, const LoggedSession& session);
 
   [[nodiscard]] bool is_client_allowed(const asio::ip::address& client) const;
   // Whether another TCP connection fits.
@@ -62,6 +63,7 @@ class ServiceContext : public InspectionContext {
   [[nodiscard]] GuardServiceStatus get_status() const;
 
   const GuardResources& resources;
+  KernelPath* kernel_path = nullptr;  // Null on the proxy path.
   ScreeningPipeline screening;
   FileDescriptor diagnostics_socket = open_diagnostics_socket();
   BlockStatistics blocks;

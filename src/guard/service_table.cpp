@@ -17,15 +17,19 @@ bool has_same_backend(const ListenerSettings& left, const ListenerSettings& righ
   return left.protocol == right.protocol && left.backend_port == right.backend_port;
 }
 
+std::size_t count_proxy_listeners(const GuardServiceSettings& settings) {
+  return settings.data_path == DataPath::Proxy ? settings.count_listeners() : 0;
+}
+
 bool keeps_socket(const GuardServiceSettings& settings, const ListenerSettings& other) {
-  for (std::size_t index = 0; index < settings.count_listeners(); ++index) {
+  for (std::size_t index = 0; index < count_proxy_listeners(settings); ++index) {
     if (has_same_socket(settings.get_listener(index), other)) return true;
   }
   return false;
 }
 
 bool uses_port(const GuardServiceSettings& settings, const ListenerSettings& other) {
-  for (std::size_t index = 0; index < settings.count_listeners(); ++index) {
+  for (std::size_t index = 0; index < count_proxy_listeners(settings); ++index) {
     const ListenerSettings listener = settings.get_listener(index);
     if (listener.protocol == other.protocol && listener.listen.port == other.listen.port)
       return true;
@@ -34,6 +38,7 @@ bool uses_port(const GuardServiceSettings& settings, const ListenerSettings& oth
 }
 
 std::size_t get_descriptors_per_session(const ServiceContext& service) {
+  if (service.kernel_path != nullptr) return 0;
   return service.settings.protocol == Protocol::Tcp || !service.settings.extra_listeners.empty()
              ? 2
              : 1;
@@ -72,7 +77,7 @@ void ServiceTable::Service::update_listen_error() {
 // A position identifies nothing: removing a listener moves those after it.
 std::vector<ServiceTable::Port*> ServiceTable::Service::match_ports(
     const GuardServiceSettings& settings) const {
-  std::vector<Port*> matches(settings.count_listeners());
+  std::vector<Port*> matches(count_proxy_listeners(settings));
   for (const auto is_match : {has_same_socket, has_same_backend}) {
     for (std::size_t index = 0; index < matches.size(); ++index) {
       for (const auto& port : ports) {
@@ -93,7 +98,14 @@ void ServiceTable::Service::apply_settings(const GuardServiceSettings& settings)
                                                 ports, match, &std::unique_ptr<Port>::get)));
   }
   ports = std::move(kept_ports);
-  context.settings = settings;
+  if (settings.data_path == DataPath::Proxy) {
+    kernel_path.reset();
+    context.settings = settings;
+  } else {
+    if (!kernel_path) kernel_path = make_kernel_path(context);
+    kernel_path->apply_settings(settings);
+  }
+  context.kernel_path = kernel_path.get();
   context.check_observe_expiry();
   for (std::size_t index = 0; index < ports.size(); ++index) {
     if (!ports[index])
@@ -124,6 +136,10 @@ Result<> ServiceTable::apply_configuration(const std::vector<GuardServiceSetting
   for (const GuardServiceSettings& settings : configuration) {
     if (!target.emplace(settings.name, settings).second) {
       return make_error("service \"{}\" is listed twice", settings.name);
+    }
+    if (settings.data_path == DataPath::Kernel) {
+      if (kHasKernelPath) continue;
+      return make_error("service \"{}\": data_path=\"kernel\" needs Linux", settings.name);
     }
     if (settings.client_address == ClientAddressMode::Transparent) {
       TOCSIN_RETURN_IF_ERROR(check_transparent_permission());
@@ -182,7 +198,7 @@ ServiceTable::SocketsByName ServiceTable::open_new_sockets(const SettingsByName&
   SocketsByName sockets;
   for (const auto& [name, settings] : target) {
     const auto current = services_.find(name);
-    for (std::size_t index = 0; index < settings.count_listeners(); ++index) {
+    for (std::size_t index = 0; index < count_proxy_listeners(settings); ++index) {
       if (current != services_.end() &&
           keeps_socket(current->second.context.settings, settings.get_listener(index)))
         continue;
@@ -204,6 +220,7 @@ void ServiceTable::visit_services(const std::function<void(ServiceContext&)>& vi
 // Counting the back-end socket in advance means that an accepted client can always be served. A
 // flood on one service leaves each of the others an eighth of its equal share.
 std::size_t ServiceTable::compute_session_limit(const ServiceContext& service) const {
+  if (service.kernel_path != nullptr) return service.settings.max_connection_count;
   // Each service has a build flag, and each listener a public socket and a diagnostics socket.
   std::size_t unavailable_count = kReservedDescriptorCount + services_.size();
   for (const auto& [name, other] : services_) {

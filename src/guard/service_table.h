@@ -49,6 +49,7 @@ class ServiceTable {
 
     ServiceContext context;
     std::vector<std::unique_ptr<Port>> ports;
+    std::unique_ptr<KernelPath> kernel_path;
   };
 
   using SettingsByName = std::map<std::string, GuardServiceSettings>;

@@ -275,7 +275,10 @@ GuardClient::~GuardClient() { implementation_->get_link().stop(); }
 void GuardClient::configure(const std::vector<GuardServiceSettings>& services,
                             CompletionHandler handler) {
   Command command;
-  command.mutable_configure()->set_version(kGuardProtocolVersion);
+  const bool has_attached_service =
+      std::ranges::count(services, DataPath::Kernel, &GuardServiceSettings::data_path) > 0;
+  command.mutable_configure()->set_version(has_attached_service ? kKernelPathProtocolVersion
+                                                                : kGuardProtocolVersion);
   encode_messages(services, command.mutable_configure()->mutable_services());
   implementation_->send_request(std::move(command), adapt_handler(std::move(handler)));
 }

@@ -47,6 +47,11 @@ struct GuardCounters {
   std::uint64_t unscreened_frame_count = 0;  // Forwarded under execution filters alone.
   std::uint64_t shed_count = 0;              // Input that could be neither screened nor forwarded.
   std::uint64_t diverged_count = 0;  // Exchanges that the shared replica answered differently.
+  // The kernel data path.
+  std::uint64_t capture_gap_count = 0;     // Sessions that were rebuilt with missing input.
+  std::uint64_t backstop_drop_count = 0;   // Packets that had to wait, and were not queued.
+  std::uint64_t queue_overflow_count = 0;  // Each stands for one or more dropped packets.
+  std::uint64_t conflict_count = 0;        // Connections reset for contradictory segments.
 };
 
 struct GuardCounterField {
@@ -77,6 +82,10 @@ inline constexpr auto kGuardCounterFields = std::to_array<GuardCounterField>({
     {"unscreened_frame_count", &GuardCounters::unscreened_frame_count},
     {"shed_count", &GuardCounters::shed_count},
     {"diverged_count", &GuardCounters::diverged_count},
+    {"capture_gap_count", &GuardCounters::capture_gap_count},
+    {"backstop_drop_count", &GuardCounters::backstop_drop_count},
+    {"queue_overflow_count", &GuardCounters::queue_overflow_count},
+    {"conflict_count", &GuardCounters::conflict_count},
 });
 
 struct GuardServiceStatus {
@@ -84,7 +93,7 @@ struct GuardServiceStatus {
   GateState gate = GateState::Starting;
   bool has_backend = false;
   std::string version = TOCSIN_VERSION;  // Of the guard. Empty before 0.6.0.
-  std::string listen_error;              // Not empty while the public port cannot be opened.
+  std::string listen_error;  // The public port cannot be opened, or the hooks are not in place.
   std::uint64_t open_session_count = 0;
   std::uint64_t waiting_session_count = 0;    // For the gate or the back end.
   std::uint64_t screening_session_count = 0;  // Queued or being screened.

@@ -13,6 +13,8 @@
 namespace tocsin {
 
 inline constexpr std::uint32_t kGuardProtocolVersion = 2;
+// A configuration with an attached service has this version, which a guard of 0.5.0 refuses.
+inline constexpr std::uint32_t kKernelPathProtocolVersion = 3;
 
 guard_wire::Endpoint encode_message(const Endpoint& endpoint);
 guard_wire::ServiceSettings encode_message(const GuardServiceSettings& settings);

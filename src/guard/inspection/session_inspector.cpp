@@ -56,6 +56,31 @@ void SessionInspector::add_input(ByteView input, TimePoint current_time) {
   }
 }
 
+void SessionInspector::record_past_input(ByteView input, TimePoint time) {
+  can_copy_input_ = false;
+  session_->replies.add_input(input.size());
+  session_->last_input_time = time;
+  std::vector<Frame> frames;
+  framer_.split_input(input, frames);
+  framer_.flush_partial_frame(frames);
+  for (const Frame frame : frames) {
+    const ByteView bytes = input.substr(0, frame.size);
+    append_to_log(bytes, frame.kind);
+    commit_frame(bytes, frame.kind);
+    input.remove_prefix(bytes.size());
+  }
+}
+
+void SessionInspector::record_past_output(ByteView output) {
+  context_.log.add_output(session_, output);
+  session_->is_answered = true;
+}
+
+void SessionInspector::record_gap() {
+  session_->has_capture_gap = true;
+  framer_ = make_framer();
+}
+
 void SessionInspector::hold_input(ByteView input) {
   held_bytes_ += input;
   unsplit_bytes_ += input.size();
@@ -185,19 +210,23 @@ FilterAction SessionInspector::admit_frame(ByteView bytes, FrameKind kind, Admis
     is_filter_match_ = is_unconfirmed_match;
     return action;
   }
+  is_last_frame_screened_ = is_approved && !is_batch_unscreened_;
+  commit_frame(bytes, kind);
+  ++counters.frame_count;
+  counters.input_bytes += bytes.size();
+  return FilterAction::Pass;
+}
+
+void SessionInspector::commit_frame(ByteView bytes, FrameKind kind) {
   session_->is_answered = false;
   session_->may_end_inside_request = may_end_inside_request(bytes, kind);
   if (kind == FrameKind::Chunk && !has_text_lines_.has_value())
     has_text_lines_ = starts_with_text_line(bytes);
   session_->has_unterminated_line = has_unterminated_line(bytes);
   session_->ends_request = kind == FrameKind::Request;
-  is_last_frame_screened_ = is_approved && !is_batch_unscreened_;
   copy_input(bytes);
   context_.log.enforce_limits(
       session_, {context_.settings.max_session_bytes, context_.settings.max_session_frame_count});
-  ++counters.frame_count;
-  counters.input_bytes += bytes.size();
-  return FilterAction::Pass;
 }
 
 void SessionInspector::copy_input(ByteView last_frame) {
@@ -230,10 +259,11 @@ void SessionInspector::append_to_log(ByteView bytes, FrameKind kind) {
 FilterVerdict SessionInspector::classify_last_frame(Admission admission) const {
   const FilterVerdict verdict = context_.filters.classify_last_frame(session_->record.get_view());
   if (is_stop_command_ && verdict.action == FilterAction::Screen) return {FilterAction::Pass};
-  // An input filter describes input for a listening port.
+  // An input filter describes input for a listening port, and a match after a gap proves nothing.
   const bool must_screen =
       (verdict.action == FilterAction::Pass && admission == Admission::Screen) ||
-      (verdict.action == FilterAction::Block && session_->opening_flow);
+      (verdict.action == FilterAction::Block &&
+       (session_->opening_flow || session_->has_capture_gap));
   return must_screen ? FilterVerdict{FilterAction::Screen} : verdict;
 }
 

@@ -84,6 +84,10 @@ class SessionInspector {
     context_.log.add_output(session_, output);
     delegate_.report_output(output);
   }
+  // These three add to the log what has passed without this inspector. They require no held input.
+  void record_past_input(ByteView input, TimePoint time);
+  void record_past_output(ByteView output);
+  void record_gap();
   // Like add_input, but leaves the classification to release_frames.
   void hold_input(ByteView input);
   // Classifies the held frames again, after any change of the gate or the filters, or a verdict.
@@ -161,6 +165,8 @@ class SessionInspector {
   [[nodiscard]] bool has_unterminated_line(ByteView last_input) const {
     return has_text_lines_.value_or(false) && !last_input.ends_with('\n');
   }
+  // The frame, which is the last in the log, stays there.
+  void commit_frame(ByteView bytes, FrameKind kind);
   void copy_input(ByteView last_frame);
   void append_to_log(ByteView bytes, FrameKind kind);
   [[nodiscard]] FilterVerdict classify_last_frame(Admission admission) const;

@@ -76,7 +76,7 @@ ObservedSession to_observed_session(const LoggedSession& session, bool uses_arch
       .start_time = session.start_time,
       .last_input_time = session.last_input_time,
       .is_answered = session.is_answered,
-      .is_truncated = !uses_archive && !session.has_whole_stream()};
+      .is_truncated = uses_archive ? session.has_capture_gap : !session.has_whole_stream()};
   const SessionView view = record.get_view();
   std::size_t offset = 0;
   for (const FrameBoundary& frame : view.frames) {

@@ -51,6 +51,7 @@ struct LoggedSession {
   bool ends_request = false;
   bool has_unterminated_line = false;
   bool has_erased_history = false;  // The stream began before the record's first frame.
+  bool has_capture_gap = false;     // The kernel's capture had lost some of the input.
   bool has_rejected_input = false;  // A frame was blocked or shed.
   // Set while an open session's record exceeds kReducedSessionBytes.
   std::optional<std::list<LoggedSession*>::iterator> large_session_position;
@@ -62,7 +63,7 @@ struct LoggedSession {
 
   // Whether the record holds every byte that the service has received from the client.
   [[nodiscard]] bool has_whole_stream() const {
-    return !record.is_truncated() && !has_erased_history;
+    return !record.is_truncated() && !has_erased_history && !has_capture_gap;
   }
 };
 

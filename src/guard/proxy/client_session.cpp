@@ -182,7 +182,7 @@ void ClientSession::handle_hold_timeout() {
 }
 
 void ClientSession::send_shadow_sample() {
-  service_.send_shadow_sample(inspector_.get_session());
+  service_.send_shadow_sample(service_.log, inspector_.get_session());
   shadow_delay_ = std::min(2 * *shadow_delay_, kMaxShadowDelay);
 }
 

@@ -80,6 +80,7 @@ class ScreeningPipeline {
   // For input that has been waiting for wait_duration.
   void record_wait(Duration wait_duration);
 
+  [[nodiscard]] const ScreeningPolicy& get_policy() const { return skip_policy_.protection; }
   [[nodiscard]] const ClientHistory& get_clients() const { return clients_; }
   [[nodiscard]] FloodControl& get_flood_control() { return flood_control_; }
   void fill_status(GuardServiceStatus& status) const;

@@ -84,7 +84,8 @@ static __always_inline void save_packet_tail(const struct Service* service, stru
   const __u32 number = __sync_fetch_and_add(&control->counters.packet_tail_count, 1);
   struct PacketTail* tail = &control->packet_tails[number % kPacketTailCount];
   if (bpf_skb_load_bytes(skb, kQueueCopyBytes, tail->bytes, length)) return;
-  tail->sequence = packet->sequence;
+  tail->end_sequence = packet->sequence + packet->payload_length;
+  tail->length = length;
   tail->flow = packet->flow;
   asm volatile("" ::: "memory");
   tail->commit_number = number + 1;

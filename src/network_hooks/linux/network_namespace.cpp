@@ -15,9 +15,9 @@ namespace {
 
 // `function` returns a Result.
 template <typename Function>
-auto run_in_namespace(const FileDescriptor& file, const Function& function)
+auto run_in_namespace(const FileDescriptor& file, const Function& function,
+                      const FileDescriptor& original = open_own_network_namespace())
     -> decltype(function()) {
-  thread_local const FileDescriptor original = open_own_network_namespace();
   if (!original.is_valid() || setns(file.get(), CLONE_NEWNET) != 0)
     return make_system_error("cannot enter a network namespace");
   auto result = function();
@@ -73,11 +73,14 @@ ConnectionState NetworkNamespace::query_connection(int program, std::uint32_t at
                             .data_size_out = frame.size(),
                             .ctx_in = &context,
                             .ctx_size_in = sizeof(context)};
-  std::ignore = run_in_namespace(file_, [&]() -> Result<> {
+  // Only the relay thread makes queries, and it stays in its namespace between them.
+  thread_local const FileDescriptor own_namespace = open_own_network_namespace();
+  const auto run_query = [&]() -> Result<> {
     if (bpf_prog_test_run_opts(program, &options) == 0)
       std::memcpy(&query, &frame[kEthernetHeaderBytes], sizeof(query));
     return {};
-  });
+  };
+  std::ignore = run_in_namespace(file_, run_query, own_namespace);
   return query.state;
 }
 

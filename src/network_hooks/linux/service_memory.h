@@ -103,7 +103,8 @@ struct ServicePort {
 // The bytes of a queued packet from kQueueCopyBytes on.
 struct PacketTail {
   __u32 commit_number;  // As in CaptureRecord.
-  __u32 sequence;
+  __u32 end_sequence;
+  __u32 length;
   struct FlowKey flow;
   __u8 bytes[kPacketTailBytes];
 };

@@ -1,0 +1,161 @@
+#include "guard/kernel/linux/capture_reader.h"
+
+#include <algorithm>
+#include <list>
+#include <set>
+
+#include "guard/kernel/linux/flow_key.h"
+#include "platform/clock.h"
+
+namespace tocsin {
+namespace {
+
+// The detector asks again after a crash handler has run, and when a search fails.
+constexpr Duration kFrozenCopyLifetime = std::chrono::seconds(5);
+constexpr std::size_t kMaxFrozenCopyCount = 2;
+// A sample includes the reply, and the rest of a request in several packets.
+constexpr Duration kSampleDelay = std::chrono::milliseconds(20);
+// From a record's time until it is visible.
+constexpr Duration kMaxCommitDelay = std::chrono::microseconds(200);
+// Sampling uses the share shadow_share of one core, within these limits.
+constexpr double kMinSamplingCpuShare = 0.002;
+constexpr double kMaxSamplingCpuShare = 0.5;
+constexpr Duration kMaxSampleInterval = std::chrono::seconds(2);
+
+// A temporary log of captured sessions, which links them as the proxy's log does.
+class CapturedLog final : private SessionInspector::Delegate {
+ public:
+  explicit CapturedLog(const GuardServiceSettings& settings) : context_{settings} {}
+
+  // The result is valid until close_sessions.
+  const LoggedSession& add_session(const CapturedSession& session, std::size_t listener_index) {
+    // An ID that follows from the start time is the same in the next log.
+    context_.next_session_id = std::max<std::uint64_t>(
+        context_.next_session_id, session.start_time.time_since_epoch().count());
+    SessionInspector& inspector =
+        (session.is_closed ? closed_inspectors_ : open_inspectors_)
+            .emplace_back(context_, static_cast<Delegate&>(*this),
+                          get_client_endpoint(session.flow), session.start_time, listener_index);
+    record_events(session.events, inspector);
+    return inspector.get_session();
+  }
+  void close_sessions() { closed_inspectors_.clear(); }
+  [[nodiscard]] const SessionLog& get_log() const { return context_.log; }
+
+ private:
+  // An inspector calls none of these for past input.
+  void forward_input(ByteView /*input*/) override {}
+  void report_block(const BugId& /*bug_id*/, ByteView /*frame*/, bool /*is_screened*/) override {}
+  bool should_skip_screening(Admission /*admission*/, TimePoint /*time*/) override { return true; }
+  void report_unscreened_frame() override {}
+  void end_history() override {}
+
+  InspectionContext context_;
+  std::list<SessionInspector> open_inspectors_;
+  std::list<SessionInspector> closed_inspectors_;
+};
+
+bool is_input_record(const CaptureRecord& header) {
+  return header.kind == kInputRecord || header.kind == kDatagramRecord;
+}
+
+}  // namespace
+
+CaptureReader::CaptureReader(ServiceContext& service, const PortTable& ports, CaptureRings rings)
+    : service_(service),
+      ports_(ports),
+      rings_(std::move(rings)),
+      expiry_timer_(service.resources.loop, [this] { discard_expired_copies(); }),
+      sample_timer_(service.resources.loop, [this] { send_samples(); }),
+      sampled_time_(get_current_time()) {
+  store_shared(rings_.get_control().policy.awaits_sample, 1);
+}
+
+std::vector<CapturedRecord> CaptureReader::copy_records(const RecordPredicate& is_selected) const {
+  std::vector<CapturedRecord> records;
+  const RingCursors end = rings_.get_cursors();
+  rings_.copy_records(rings_.get_oldest_cursors(end), end, is_selected, records);
+  return records;
+}
+
+std::vector<ObservedSession> CaptureReader::get_recent_sessions() {
+  ServiceControl& control = rings_.get_control();
+  const TimePoint current_time = get_current_time();
+  std::vector<CapturedRecord> records = copy_records([](const CaptureRecord&) { return true; });
+  const std::size_t current_count = records.size();
+  for (const FrozenCopy& copy : frozen_copies_)
+    records.insert(records.end(), copy.records.begin(), copy.records.end());
+  // Without later traffic the kernel has not noticed the fault yet, and freezes the rings then.
+  if (const __u64 freeze_time_ns = load_shared(control.counters.freeze_time_ns);
+      freeze_time_ns > control.policy.resume_time_ns) {
+    if (frozen_copies_.size() == kMaxFrozenCopyCount) frozen_copies_.pop_front();
+    const auto current_records = std::span(records).first(current_count);
+    frozen_copies_.push_back(
+        {current_time + kFrozenCopyLifetime, {current_records.begin(), current_records.end()}});
+    expiry_timer_.start_if_idle(kFrozenCopyLifetime);
+    store_shared(control.policy.resume_time_ns,
+                 std::min<__u64>(freeze_time_ns, current_time.time_since_epoch().count()));
+  }
+  sort_records(records);
+
+  CapturedLog log(service_.settings);
+  for (const CapturedSession& session : assemble_sessions(records)) {
+    // A port that the replica lacks may have the same code behind it.
+    auto listener_index = ports_.find_listener(session.protocol, session.flow.service_port);
+    if (!listener_index && session.protocol == service_.settings.protocol) listener_index = 0;
+    if (!listener_index || !ports_.has_plain_text(*listener_index)) continue;
+    const LoggedSession& logged = log.add_session(session, *listener_index);
+    if (logged.has_capture_gap) ++service_.counters.capture_gap_count;
+  }
+  log.close_sessions();
+  return log.get_log().get_recent_sessions(current_time);
+}
+
+void CaptureReader::discard_expired_copies() {
+  const TimePoint current_time = get_current_time();
+  std::erase_if(frozen_copies_, [&](const auto& copy) { return copy.expiry_time <= current_time; });
+  if (!frozen_copies_.empty())
+    expiry_timer_.start(frozen_copies_.front().expiry_time - current_time);
+}
+
+void CaptureReader::handle_sample_notification() {
+  sample_timer_.start_if_idle(std::max(kSampleDelay, next_sample_time_ - get_current_time()));
+}
+
+void CaptureReader::send_samples() {
+  store_shared(rings_.get_control().policy.awaits_sample, 1);
+  const TimePoint start_time = get_current_time();
+  const TimePoint previous_time = std::exchange(sampled_time_, start_time);
+  std::set<FlowKey> flows;
+  std::set<MappedAddress> clients;  // Their other sessions may be the sources of a sample.
+  std::ignore = copy_records([&](const CaptureRecord& header) {
+    if ((header.flags & kSampledRecord) != 0 && is_input_record(header) &&
+        TimePoint(Duration(header.time_ns)) + kMaxCommitDelay > previous_time) {
+      flows.insert(header.flow);
+      clients.insert(get_client_address(header.flow));
+    }
+    return false;
+  });
+  if (flows.empty()) return;
+  std::vector<CapturedRecord> records = copy_records([&](const CaptureRecord& header) {
+    return clients.contains(get_client_address(header.flow));
+  });
+  sort_records(records);
+
+  CapturedLog log(service_.settings);
+  std::vector<const LoggedSession*> samples;
+  for (const CapturedSession& session : assemble_sessions(records)) {
+    const auto listener_index = ports_.find_listener(session.protocol, session.flow.service_port);
+    if (!listener_index || !ports_.has_plain_text(*listener_index)) continue;
+    const LoggedSession& logged = log.add_session(session, *listener_index);
+    if (session.is_sampled && flows.contains(session.flow)) samples.push_back(&logged);
+  }
+  for (const LoggedSession* session : samples) service_.send_shadow_sample(log.get_log(), *session);
+
+  const double cpu_share =
+      std::clamp(service_.settings.shadow_share, kMinSamplingCpuShare, kMaxSamplingCpuShare);
+  const auto interval = duration_cast<Duration>((get_current_time() - start_time) / cpu_share);
+  next_sample_time_ = start_time + std::min(interval, kMaxSampleInterval);
+}
+
+}  // namespace tocsin

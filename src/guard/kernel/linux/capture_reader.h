@@ -1,0 +1,41 @@
+#pragma once
+
+#include <deque>
+
+#include "guard/kernel/linux/port_table.h"
+#include "guard/kernel/linux/session_assembly.h"
+#include "guard/service_context.h"
+
+namespace tocsin {
+
+// Rebuilds sessions from the rings when the detector asks, or when sampled input has arrived.
+// Otherwise it neither runs nor holds memory.
+class CaptureReader {
+ public:
+  CaptureReader(ServiceContext& service, const PortTable& ports, CaptureRings rings);
+
+  // Also ends a freeze. The frozen records then remain in this object for a few seconds.
+  [[nodiscard]] std::vector<ObservedSession> get_recent_sessions();
+  void handle_sample_notification();
+
+ private:
+  struct FrozenCopy {
+    TimePoint expiry_time;
+    std::vector<CapturedRecord> records;
+  };
+
+  [[nodiscard]] std::vector<CapturedRecord> copy_records(const RecordPredicate& is_selected) const;
+  void discard_expired_copies();
+  void send_samples();
+
+  ServiceContext& service_;
+  const PortTable& ports_;
+  CaptureRings rings_;
+  std::deque<FrozenCopy> frozen_copies_;  // Oldest first.
+  EventLoop::Timer expiry_timer_;
+  EventLoop::Timer sample_timer_;
+  TimePoint sampled_time_;      // Input up to then has been considered for samples.
+  TimePoint next_sample_time_;  // By the CPU budget.
+};
+
+}  // namespace tocsin

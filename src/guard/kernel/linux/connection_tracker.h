@@ -1,0 +1,70 @@
+#pragma once
+
+#include <vector>
+
+#include "guard/kernel/linux/screened_connection.h"
+
+namespace tocsin {
+
+// Follows the TCP socket of one pair of addresses, and keeps a ScreenedConnection in step with it.
+// A client can forge any packet, so only the socket's own state, which the loader reads, starts or
+// ends a session.
+class ConnectionTracker {
+ public:
+  struct Handlers {
+    // Returns the connection's sessions in the capture.
+    std::function<std::vector<CapturedSession>(const ConnectionState&)> read_history;
+    std::function<void()> on_end;  // Destroys the object.
+  };
+
+  ConnectionTracker(ServiceContext& service, RelayClient& relay, std::size_t listener_index,
+                    const FlowLocation& location, Handlers handlers);
+
+  void add_packet(QueuedPacket packet, ByteView payload);
+  void add_reply(const CapturedRecord& record);
+  // May call on_end.
+  void handle_socket_state(std::uint64_t request_id, const ConnectionState& socket);
+  // The connection may have ended, or been replaced.
+  void query_socket();
+
+  // Call one of these before destruction. After abandon_connection, no input is readable that
+  // screening has not approved.
+  void repeat_packets();
+  void abandon_connection();
+
+  [[nodiscard]] std::size_t count_used_bytes() const;
+
+ private:
+  enum class Phase : std::uint8_t {
+    Following,
+    Querying,   // New packets wait for the socket's state.
+    Resetting,  // The service may first answer the requests before the rejected one.
+    Reset,      // The client's remaining packets are dropped.
+  };
+
+  struct WaitingPacket {
+    QueuedPacket packet;
+    Bytes payload;
+  };
+
+  void accept_packets_without_input(const ConnectionState& socket);
+  void adopt_connection(ConnectionState socket);
+  void handle_outcome(ScreenedConnection::Outcome outcome);
+  void handle_timeout();
+
+  ServiceContext& service_;
+  RelayClient& relay_;
+  std::size_t listener_index_;
+  FlowLocation location_;
+  Handlers handlers_;
+  Phase phase_ = Phase::Following;
+  std::unique_ptr<ScreenedConnection> connection_;
+  std::vector<WaitingPacket> waiting_packets_;
+  std::uint64_t request_id_ = 0;
+  bool has_socket_ = false;          // At the last query.
+  std::size_t unqueried_bytes_ = 0;  // Of input since then.
+  Duration query_interval_{};
+  EventLoop::Timer timer_;
+};
+
+}  // namespace tocsin

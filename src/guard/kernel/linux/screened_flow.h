@@ -1,0 +1,40 @@
+#pragma once
+
+#include <deque>
+
+#include "guard/kernel/linux/datagram_pacer.h"
+#include "guard/kernel/linux/packet_session.h"
+
+namespace tocsin {
+
+// Screens the datagrams of one UDP client socket.
+class ScreenedFlow final : public PacketSession {
+ public:
+  // on_end destroys the object.
+  ScreenedFlow(ServiceContext& service, RelayClient& relay, std::size_t listener_index,
+               const FlowLocation& location, std::function<void()> on_end);
+
+  ~ScreenedFlow() override { service_.counters.dropped_datagram_count += packets_.size(); }
+
+  void add_packet(QueuedPacket packet, ByteView payload);
+  // Call it before destruction to have the held packets queued again, and not dropped.
+  void repeat_packets();
+
+ private:
+  void resume_transfer() override;
+  void abort_session() override { on_end_(); }
+  bool reserve_capacity(std::size_t datagram_bytes) override;
+  void send_to_backend(ByteView input) override;
+
+  void drop_rejected_packets();
+  void check_idle_timeout();
+
+  std::deque<QueuedPacket> packets_;  // One for each held frame, after drop_rejected_packets.
+  std::optional<DatagramPacer> pacer_;
+  bool is_first_packet_offered_ = false;  // The inspector is classifying it, or has blocked it.
+  std::function<void()> on_end_;
+  TimePoint last_input_time_;
+  EventLoop::Timer idle_timer_;
+};
+
+}  // namespace tocsin
