@@ -124,7 +124,8 @@ void BuildTracker::follow_server(const ServerSnapshot& server, Cause cause) {
   if (!recording_) cause = std::max(cause, std::exchange(deferred_cause_, Cause::Scan));
   const ProgramInvocation& command = server.launch.command;
   const bool is_outdated = !launch_ || launch_->command.program != command.program ||
-                           launch_->command.arguments != command.arguments ||
+                           !std::ranges::equal(std::span(launch_->command.arguments).subspan(1),
+                                               std::span(command.arguments).subspan(1)) ||
                            has_read_changed_file(cause);
   if (cause == Cause::Start || (cause == Cause::RestartAfterCrash && is_outdated)) {
     const Duration age = get_current_time() - server.start_time;

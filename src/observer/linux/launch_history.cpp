@@ -6,7 +6,6 @@
 #include <cstring>
 #include <set>
 
-#include "common/text.h"
 #include "observer/linux/unit_command.h"
 #include "platform/linux/process/procfs.h"
 #include "platform/linux/process/ptrace.h"
@@ -98,13 +97,24 @@ bool has_copied_arguments(const ServiceProcess& process, const InitialStack& sta
   return !pointers.empty() && std::none_of(pointers.begin() + 1, pointers.end(), is_lost);
 }
 
-// Returns the words after the program, as in "nginx: master process nginx -c FILE".
-std::vector<std::string> parse_title(const std::string& title, const Path& program) {
-  std::vector<std::string> words = split_words(title, " ");
-  const auto start = std::ranges::find_if(
-      words, [&](const Path& word) { return word.filename() == program.filename(); });
-  words.erase(words.begin(), start);
-  return words.empty() ? std::vector{program.string()} : words;
+// A title such as "nginx: master process nginx -c FILE" repeats the command. Its original length
+// and the remaining pointers of argv show where each argument ends.
+std::vector<std::string> parse_title(const ServiceProcess& process, const InitialStack& stack,
+                                     const Path& program) {
+  const std::string title =
+      read_task_string(process.task_id, process.arguments_address, kMaxStringBytes);
+  const std::size_t name_offset = title.find(program.filename().string() + ' ');
+  if (name_offset == std::string::npos) return {program};
+  std::string command = title.substr(title.rfind(' ', name_offset) + 1,
+                                     process.arguments_end - process.arguments_address - 1) +
+                        '\0';
+  for (const std::uint64_t pointer : stack.argument_pointers) {
+    // The server has cleared argv[1].
+    const std::size_t end =
+        pointer == 0 ? command.find(' ') : pointer - process.arguments_address - 1;
+    if (end < command.size()) command[end] = '\0';
+  }
+  return split_strings(command);
 }
 
 bool is_same_program(const Path& path, const Path& executable) {
@@ -181,8 +191,7 @@ Launch LaunchHistory::recover_launch(const ServiceProcess& process,
     arguments = read_strings(task_id, stack.argument_pointers);
     arguments[0] = path;
   } else {
-    arguments =
-        parse_title(read_task_string(task_id, process.arguments_address, kMaxStringBytes), path);
+    arguments = parse_title(process, stack, path);
   }
   environment = {kDefaultPath};
   if (unit) launch.working_directory = unit->working_directory;

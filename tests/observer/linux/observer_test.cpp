@@ -232,6 +232,17 @@ TEST_F(PackagedServiceTest, redis_replica_has_the_configuration_and_none_of_the_
   }
 }
 
+// It logs through syslog, and retries for as long as a connection to /dev/log seems to succeed.
+TEST_F(PackagedServiceTest, dnsmasq_is_recorded_before_any_timeout) {
+  cover_directories({"/run"});
+  settings_.replica.limits.startup_timeout = 2 * kTestTimeout;
+  attach_service();
+  start_service({"/usr/sbin/dnsmasq", "--user=nobody", "--no-resolv"});
+  ASSERT_TRUE(wait_until(io_context_,
+                         [&] { return !starts_.empty() && starts_.back().routes.size() == 2; }));
+  EXPECT_TRUE(FixturePool(starts_.back().replica_spec).get_pool().acquire());
+}
+
 TEST_F(PackagedServiceTest, nginx_replica_follows_a_reload_of_an_included_file) {
   constexpr std::uint16_t kHttpPort = 80;
   cover_directories({"/run", "/var/lib/nginx", "/var/log/nginx", "/etc/nginx/conf.d"});
@@ -246,11 +257,14 @@ TEST_F(PackagedServiceTest, nginx_replica_follows_a_reload_of_an_included_file) 
     return require_value(require_value(pool.get_pool().acquire()).replay_script(script)).replies;
   };
   write_site("first");
-  const RunningService first = attach_after_start({"/usr/sbin/nginx"}, kHttpRequest, kHttpPort);
+  const std::vector<std::string> command = {"/usr/sbin/nginx", "-g",
+                                            "daemon on; master_process on;"};
+  const RunningService first = attach_after_start(command, kHttpRequest, kHttpPort);
+  EXPECT_EQ(ReplicaSpec(first.replica_spec).arguments, command);
   ASSERT_EQ(first.routes.size(), 2);
   EXPECT_THAT(FixturePool(first.replica_spec).run_command(kHttpRequest),
               HasSubstr("Server: nginx"));
-  EXPECT_EQ(restart_service({"/usr/sbin/nginx"}).build_id, first.build_id);
+  EXPECT_EQ(restart_service(command).build_id, first.build_id);
 
   write_site("second");
   EXPECT_THAT(ask_site(first), ElementsAre(EndsWith("first")));

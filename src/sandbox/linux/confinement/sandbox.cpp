@@ -262,11 +262,12 @@ void Sandbox::handle_startup_event(const TaskEvent& event) {
     limit_process(event.task_id, context_.spec.settings.limits);
     pad_initial_stack(event.task_id);
   }
-  if (event.kind == TaskEventKind::Syscall && replica_.failure_log) {
-    if (context_.on_startup_syscall) context_.on_startup_syscall(event.task_id);
+  if (event.kind == TaskEventKind::Syscall && replica_.failure_log)
     replica_.failure_log->observe_syscall_stop(event.task_id);
-  }
-  resume_replica_task(event, replica_.failure_log && state_ == State::Starting
+  if (event.kind == TaskEventKind::Syscall && context_.on_startup_syscall)
+    context_.on_startup_syscall(event.task_id);
+  const bool observes_syscalls = replica_.failure_log || context_.on_startup_syscall;
+  resume_replica_task(event, observes_syscalls && state_ == State::Starting
                                  ? ResumeMode::StopAtSyscall
                                  : ResumeMode::Continue);
   if (state_ == State::Freezing) interrupt_task(event.task_id);  // Any stop cancels an interrupt.

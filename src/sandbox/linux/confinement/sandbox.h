@@ -34,7 +34,7 @@ struct SandboxContext {
   CheckpointFilters checkpoint_filters{};
   // The checkpoints in a row that could not be made, or were never restored.
   std::size_t checkpoint_failure_count = 0;
-  // Called at each Syscall stop of a start that records why it fails.
+  // If set, a starting replica stops at each syscall for it.
   std::function<void(int task_id)> on_startup_syscall{};
 
   // Waits for SIGCHLD or for `entry`.

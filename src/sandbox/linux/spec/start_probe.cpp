@@ -44,7 +44,6 @@ Result<ProbedStart> probe_replica_start(const ReplicaSpec& spec) {
   ProbedStart start;
   auto& accesses = start.accesses;
   std::set<PathAccess> known_accesses;
-  context.has_start_failed = true;  // Stops the replica at each syscall.
   context.on_startup_syscall = [&](int task_id) {
     const auto registers = read_registers(task_id);
     if (!registers || !is_at_syscall_exit(task_id)) return;
