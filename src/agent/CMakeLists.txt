@@ -11,6 +11,7 @@ tocsin_add_library(agent
     listener_health.cpp live_enforcement.cpp protected_service.cpp run_agent.cpp self_report.proto
     service_requests.cpp service_screening.cpp status_request.cpp tls_history.cpp
     background_writer.cpp output_queue.cpp saved_state.cpp service_renames.cpp
+    filter_catalog_containment.cpp verdict_ledger.cpp verdict_requests.cpp
     protected_service_checks.cpp protected_service_detection.cpp
   DEPENDS tocsin_config tocsin_control tocsin_detector tocsin_directive tocsin_filter tocsin_guard
     tocsin_overlay_network tocsin_screening tocsin_store tocsin_supervisor tocsin_worker)

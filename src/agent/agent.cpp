@@ -307,7 +307,7 @@ void Agent::record_filter_states(const std::string& service) {
     if (bug.service() != service || !bug_id) continue;
     const Result<AlertId> alert_id = AlertId::from_bytes(bug.alert_id());
     if (catalog.has_saved_filter(*bug_id)) saved_ids.push_back(*bug_id);
-    if (bug.is_retired() || !alert_id || !catalog.is_patched_bug(*bug_id, *alert_id)) continue;
+    if (bug.is_retired() || !alert_id || !catalog.is_retired_bug(*bug_id, *alert_id)) continue;
     events_.write_event(
         "filter_retired",
         {{"service", service}, {"filter_id", bug_id->to_hex()}, {"alert_id", alert_id->to_hex()}});
@@ -316,7 +316,8 @@ void Agent::record_filter_states(const std::string& service) {
   for (const BugId& bug_id : saved_ids) {
     events_.write_event("filter_restored", {{"service", service},
                                             {"filter_id", bug_id.to_hex()},
-                                            {"disabled", catalog.is_disabled(bug_id)}});
+                                            {"disabled", catalog.is_disabled(bug_id)},
+                                            {"contained", catalog.is_contained(bug_id)}});
   }
 }
 

@@ -24,7 +24,6 @@ void AlertReverifier::start_passes() {
   catalog_.discard_refutations();
   stalled_check_.reset();
   is_checking_ = false;
-  pass_count_ = 0;
   pass_delay_ = {};
   schedule_pass(Duration::zero());
 }
@@ -46,7 +45,6 @@ void AlertReverifier::schedule_pass(Duration delay) {
     const std::vector<AlertId> alert_ids = catalog_.list_unchecked_alerts();
     queued_alert_ids_.assign(alert_ids.begin(), alert_ids.end());
     if (queued_alert_ids_.empty()) return;
-    ++pass_count_;
     check_next_alert();
   });
 }
@@ -75,12 +73,10 @@ void AlertReverifier::check_next_alert() {
 
 void AlertReverifier::handle_verdict(const AlertId& alert_id, bool is_renamed,
                                      const CheckResult& result) {
-  if (result.verdict == Verdict::Refuted) {
-    catalog_.record_refutation(alert_id);
-  } else if (result.verdict == Verdict::Verified) {
+  if (result.verdict == Verdict::Verified) {
     if (is_renamed) catalog_.record_renamed_proof(alert_id);
-  } else if (pass_count_ > 1 && catalog_.is_demoted_alert(alert_id)) {
-    stalled_check_ = {alert_id, result.description};
+  } else if (result.verdict != Verdict::Inconclusive) {
+    catalog_.record_failed_check(alert_id, result);
   }
   check_next_alert();
 }

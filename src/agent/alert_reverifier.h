@@ -24,7 +24,7 @@ class AlertReverifier {
   void stop_passes() { run_token_.reset(); }
   // Continues after the shortest delay, because the catalog has a new unchecked alert.
   void reset_backoff();
-  // Why a filter stays demoted although its alert has been checked repeatedly, or an empty string.
+  // Why a filter stays demoted although no check is possible, or an empty string.
   [[nodiscard]] std::string describe_stalled_check() const;
 
  private:
@@ -39,7 +39,6 @@ class AlertReverifier {
   std::shared_ptr<void> run_token_;  // Handlers of earlier runs see it expire.
   std::deque<AlertId> queued_alert_ids_;
   bool is_checking_ = false;
-  std::size_t pass_count_ = 0;
   std::optional<std::pair<AlertId, std::string>> stalled_check_;  // With its description.
   Duration pass_delay_{};
   asio::steady_timer timer_;

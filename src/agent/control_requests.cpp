@@ -57,6 +57,7 @@ void handle_control_request(Agent& agent, const Json& request, const ReplySender
       {"gate_open", handle_gate_open_request},
       {"config_check", handle_config_check_request},
       {"reload", handle_reload_request},
+      {"service_declare", handle_service_declare_request},
       {"service_describe", handle_service_describe_request},
       {"service_restart", handle_service_restart_request},
       {"service_test", handle_service_test_request},
@@ -112,6 +113,7 @@ Json describe_check_result(const CheckResult& result) {
          {"site", result.bug.code_location},
          {"filter_id", compute_bug_id(result.bug.type, result.bug.code_location).to_hex()}});
   }
+  if (result.is_contained()) description["contained"] = true;
   if (result.gap)
     description["gap"] = {{"kind", to_string(result.gap->kind)}, {"name", result.gap->name}};
   return description;

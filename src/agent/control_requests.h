@@ -25,6 +25,7 @@ ControlHandler handle_filter_disable_request;
 ControlHandler handle_filter_enable_request;
 ControlHandler handle_fleet_status_request;
 ControlHandler handle_gate_open_request;
+ControlHandler handle_service_declare_request;
 ControlHandler handle_service_describe_request;
 ControlHandler handle_service_restart_request;
 ControlHandler handle_service_test_request;
@@ -54,6 +55,13 @@ ControlHandler handle_running_build_request;
 [[nodiscard]] Json describe_alert(const Alert& alert);
 [[nodiscard]] Json describe_block(const BlockEvent& block);
 [[nodiscard]] Json describe_check_result(const CheckResult& result);
+
+// Why the service's replicas may miss a true alert, or an empty string.
+[[nodiscard]] std::string find_verification_fault(const Agent& agent,
+                                                  const ProtectedService& service);
+[[nodiscard]] bool can_verify(const Agent& agent, const ProtectedService& service);
+// The keys of a service's status that follow from its verdicts.
+[[nodiscard]] Json describe_verdicts(const Agent& agent, const ProtectedService& service);
 
 // This host's answer to a peer's fleet status query.
 [[nodiscard]] Bytes encode_self_report(const Agent& agent, std::size_t max_bytes);

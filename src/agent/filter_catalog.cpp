@@ -64,13 +64,14 @@ void FilterCatalog::unload_build() {
   records_.clear();
   inherited_filters_.clear();
   unproven_alerts_.clear();
-  refuted_alert_ids_.clear();
+  checked_alert_ids_.clear();
   retired_alert_ids_.clear();
   same_bug_alert_ids_.clear();
   lost_alerts_.clear();
   own_check_hashes_.clear();
   inherited_check_hashes_.clear();
   uncovered_bugs_.clear();
+  untested_bugs_.clear();
   unchecked_bugs_.clear();
   refused_filter_ids_.clear();
 }
@@ -107,14 +108,30 @@ void FilterCatalog::load_filter(const StoredFilter& stored, bool is_saved) {
                  filter.error().message);
   }
   if (!filter || stored.key != make_key(bug_id)) return inherit_filter(stored, filter);
+  if (filter->reachability == Reachability::Refuted) {
+    // An earlier version of the filter may have been visited.
+    if (const auto record = records_.extract(bug_id)) {
+      uncovered_bugs_.erase(record.mapped().alert_id);
+      untested_bugs_.erase(record.mapped().alert_id);
+      unchecked_bugs_.erase(bug_id);
+      own_check_hashes_.erase(hash_relocatable_checks(record.mapped().execution));
+      recent_filters_ = {};
+    }
+    return inherit_filter(stored, filter);
+  }
   const bool needs_sync = is_saved && !context_.store.is_synced();
   if (!records_.contains(bug_id)) {
-    records_[bug_id] = {
-        .first_seen_unix_ms = take_first_seen_time(bug_id),
-        .is_enforced = is_disabled(bug_id) || !unreported_filters_.contains({build_id_, bug_id})};
+    records_[bug_id] = {.first_seen_unix_ms = take_first_seen_time(bug_id),
+                        .is_enforced = is_disabled(bug_id) ||
+                                       filter->reachability == Reachability::Contained ||
+                                       !unreported_filters_.contains({build_id_, bug_id})};
   }
   FilterRecord& record = records_.at(bug_id);
+  untested_bugs_.erase(record.alert_id);
   uncovered_bugs_.erase(std::exchange(record.alert_id, stored.alert_id));
+  record.reachability = filter->reachability;
+  record.substitute = filter->substitute;
+  if (record.reachability == Reachability::Untested) untested_bugs_[record.alert_id] = bug_id;
   record.bug = {filter->type, filter->code_location};
   record.is_saved = is_saved && !needs_sync;
   record.has_saved_version |= record.is_saved;
@@ -128,12 +145,12 @@ void FilterCatalog::load_filter(const StoredFilter& stored, bool is_saved) {
 // A pass of its own keeps the short-lived requests apart from the records on the heap.
 Result<> FilterCatalog::send_loaded_filters() {
   for (const auto& [bug_id, inherited] : inherited_filters_) send_demoted_filter(bug_id);
-  return context_.archive.visit_filters(
-      service_, [&](const StoredFilter& stored, bool /*is_saved*/) {
-        const BugId& bug_id = stored.key.bug_id;
-        if (stored.key.build_id == build_id_ && records_.contains(bug_id) && !is_disabled(bug_id))
-          send_guard_filter(bug_id, stored.encoded_filter);
-      });
+  return context_.archive.visit_filters(service_, [&](const StoredFilter& stored,
+                                                      bool /*is_saved*/) {
+    const BugId& bug_id = stored.key.bug_id;
+    if (stored.key.build_id == build_id_ && records_.contains(bug_id) && may_block_input(bug_id))
+      send_guard_filter(bug_id, stored.encoded_filter);
+  });
 }
 
 void FilterCatalog::mark_saved_after_sync(const FilterKey& key) {
@@ -156,6 +173,7 @@ void FilterCatalog::install_filter(EncodedAlert alert, Filter filter) {
   const FilterKey key = make_key(compute_bug_id(filter.type, filter.code_location));
   const AlertId alert_id = alert.id;
   update_suspension(key.bug_id);
+  untested_bugs_.erase(alert_id);
   // Version 0.3.0 may have given the same alert's bug another identity.
   if (const auto old = uncovered_bugs_.find(alert.id);
       old != uncovered_bugs_.end() && old->second != key.bug_id) {
@@ -198,8 +216,10 @@ void FilterCatalog::improve_record(const FilterKey& key, EncodedAlert alert,
       decode_filter(context_.archive.find_encoded_filter(key).value_or(""));
   std::optional<Filter> improved = current ? improve_filter(*current, candidate) : std::nullopt;
   if (!improved) return;
+  untested_bugs_.erase(record.alert_id);
   uncovered_bugs_.erase(std::exchange(record.alert_id, alert.id));
-  write_filter_event("filter_replaced", key.bug_id, {{"alert_id", alert.id.to_hex()}});
+  if (improved->reachability == current->reachability)
+    write_filter_event("filter_replaced", key.bug_id, {{"alert_id", alert.id.to_hex()}});
   save_and_enforce(key, std::move(alert), std::move(*improved));
 }
 
@@ -208,6 +228,9 @@ void FilterCatalog::save_and_enforce(const FilterKey& key, EncodedAlert alert, F
   const BugId& bug_id = key.bug_id;
   const bool had_checks = !list_execution_filters(bug_id).empty();
   const std::uint64_t previous_hash = hash_execution_filters(bug_id);
+  const bool is_contained_now = filter.reachability == Reachability::Contained;
+  if (records_.contains(bug_id) && is_contained(bug_id) != is_contained_now)
+    write_filter_event(is_contained_now ? "filter_contained" : "filter_confirmed", bug_id);
   if (!records_.contains(bug_id)) {
     records_[bug_id] = {
         alert.id, {filter.type, filter.code_location}, take_first_seen_time(bug_id)};
@@ -219,6 +242,8 @@ void FilterCatalog::save_and_enforce(const FilterKey& key, EncodedAlert alert, F
     filter.execution.first_alert_unix_ms = record.first_seen_unix_ms;
   Bytes encoded_filter = encode_filter(filter);
   record.is_saved = false;
+  record.reachability = filter.reachability;
+  record.substitute = filter.substitute;
   const std::uint64_t check_hash = hash_relocatable_checks(filter.execution);
   const bool replaces_inherited_checks =
       inherited_check_hashes_.contains(check_hash) && !own_check_hashes_.contains(check_hash);
@@ -257,7 +282,7 @@ void FilterCatalog::set_execution_filter(const BugId& bug_id, ExecutionFilter ex
 
 void FilterCatalog::send_guard_filter(const BugId& filter_id, Bytes encoded_filter) {
   auto handler = std::bind_front(&FilterCatalog::handle_guard_result, this, make_key(filter_id));
-  if (is_disabled(filter_id))
+  if (!may_block_input(filter_id))
     return context_.guard.remove_filter(service_, filter_id, std::move(handler));
   context_.guard.add_filter(service_, filter_id, std::move(encoded_filter), std::move(handler));
 }
@@ -301,9 +326,10 @@ void FilterCatalog::mark_progress(const FilterKey& key, bool FilterRecord::*flag
   if (flag == &FilterRecord::is_enforced) write_filter_event("filter_enforced", key.bug_id);
   if (record.has_saved_version && record.is_enforced) {
     unreported_filters_.erase({key.build_id, key.bug_id});
-    write_filter_event(
-        "filter_saved", key.bug_id,
-        {{"alert_id", record.alert_id.to_hex()}, {"disabled", is_disabled(key.bug_id)}});
+    write_filter_event("filter_saved", key.bug_id,
+                       {{"alert_id", record.alert_id.to_hex()},
+                        {"disabled", is_disabled(key.bug_id)},
+                        {"contained", is_contained(key.bug_id)}});
     spdlog::info("service={} has a saved filter for {} at {}", service_, to_string(record.bug.type),
                  record.bug.code_location);
   }
@@ -318,7 +344,9 @@ void FilterCatalog::withdraw_guard_filters(const BugId& bug_id, const std::strin
 
 void FilterCatalog::add_recent_filter(const BugId& bug_id, Filter filter) {
   if (recent_filters_.size() == kMaxRecentFilterCount) recent_filters_ = {};
-  recent_filters_.add_filter(bug_id, std::move(filter));
+  // Variants of a contained bug need no check either.
+  recent_filters_.add_filter(
+      bug_id, is_contained(bug_id) ? demote_to_screening(std::move(filter)) : std::move(filter));
 }
 
 Result<FilterVerdict> FilterCatalog::classify_script(const ReplayScript& script) const {
@@ -326,7 +354,8 @@ Result<FilterVerdict> FilterCatalog::classify_script(const ReplayScript& script)
   TOCSIN_RETURN_IF_ERROR(
       context_.archive.visit_filters(service_, [&](const StoredFilter& stored, bool /*is_saved*/) {
         Result<Filter> filter = decode_filter(stored.encoded_filter);
-        if (filter && stored.key.build_id == build_id_)
+        if (filter && stored.key.build_id == build_id_ && records_.contains(stored.key.bug_id) &&
+            !is_contained(stored.key.bug_id))
           filters.add_filter(stored.key.bug_id, std::move(*filter));
       }));
   return filters.classify_connections(script.messages, script.layout);

@@ -25,6 +25,8 @@ struct FilterRecord {
   std::uint8_t recheck_count = 0;  // Checks of its alert that have left the bug uncovered.
   bool is_saved = false;           // This version is durable.
   ExecutionFilter execution;
+  Reachability reachability = Reachability::Untested;  // These two are as in Filter.
+  std::string substitute{};
 };
 
 // The filters that one bug has on other builds. Their checks stay applied wherever their code is,
@@ -36,6 +38,7 @@ struct InheritedFilter {
   std::vector<ExecutionFilter> versions;  // Newest first, and with different checks.
   std::set<AlertId> demoted_alert_ids;    // Those that have had no verdict on the loaded build.
   bool has_proof = false;                 // One of its alerts was proved on the loaded build.
+  bool is_contained = false;              // The newest filter is.
 
   // A demoted filter also screens. Without a proof it is retired afterwards.
   [[nodiscard]] bool is_demoted() const { return !demoted_alert_ids.empty(); }
@@ -53,6 +56,8 @@ struct FilterCounts {
   std::size_t unsaved_count = 0;  // The others, and those whose latest version is not saved.
   std::size_t disabled_count = 0;
   std::size_t demoted_count = 0;
+  std::size_t contained_count = 0;            // Enabled, and Reachability::Contained.
+  std::size_t uncovered_contained_count = 0;  // Of those, the ones that nothing stops.
   std::size_t covered_count = 0;  // Enabled, with an applied execution filter that covers the bug.
 
   [[nodiscard]] std::size_t get_enforced_count() const {
@@ -63,7 +68,8 @@ struct FilterCounts {
 // The filters of one service, kept consistent between the store, the guard and the live service.
 // Not thread-safe. Invariants:
 // - There is at most one filter for each bug of the loaded build.
-// - The guard has every filter and every demoted filter whose bug is not disabled.
+// - The guard has every filter that is not contained, and every demoted filter, whose bug is not
+//   disabled.
 // - The live service has the execution filters of every build, unless it is only observed or the
 //   bug is disabled.
 // - A refutation ends only screening, and holds only until discard_refutations.
@@ -92,12 +98,17 @@ class FilterCatalog {
   [[nodiscard]] bool needs_check(const AlertId& alert_id) const;
   [[nodiscard]] bool is_demoted_alert(const AlertId& alert_id) const;
   // True if `alert_id` proved `bug_id` on another build, and was refuted on the loaded one.
-  [[nodiscard]] bool is_patched_bug(const BugId& bug_id, const AlertId& alert_id) const;
+  [[nodiscard]] bool is_retired_bug(const BugId& bug_id, const AlertId& alert_id) const;
   // True if the filter belongs to the loaded build, and a version of it is on disk.
   [[nodiscard]] bool has_saved_filter(const BugId& bug_id) const {
     return records_.contains(bug_id) && records_.at(bug_id).has_saved_version;
   }
-  void record_refutation(const AlertId& alert_id);
+  // Takes the verdict Refuted or Unverifiable on a stored alert.
+  void record_failed_check(const AlertId& alert_id, const CheckResult& result);
+  // True if only the bug's execution filter acts.
+  [[nodiscard]] bool is_contained(const BugId& bug_id) const;
+  // The live service has committed the violation, so its input may be blocked from now on.
+  void confirm_bug(const BugId& bug_id);
   // Saves the alert again if damage has removed it and a filter needs it. Returns whether it did.
   bool restore_lost_alert(const Alert& alert);
   // The alert has the service's former name, and its copy with the present name was proved.
@@ -158,6 +169,10 @@ class FilterCatalog {
   [[nodiscard]] bool is_suspended(const BugId& bug_id) const {
     return suspended_bugs_.contains(bug_id);
   }
+  // True unless the bug is disabled or contained.
+  [[nodiscard]] bool may_block_input(const BugId& bug_id) const {
+    return !is_disabled(bug_id) && !is_contained(bug_id);
+  }
   [[nodiscard]] bool is_disabled(const BugId& bug_id) const {
     return disablements_.contains(bug_id) || suspended_bugs_.contains(bug_id);
   }
@@ -211,6 +226,8 @@ class FilterCatalog {
   void inherit_filter(const StoredFilter& stored, const Result<Filter>& filter);
   Result<> load_unproven_alerts(const std::vector<AlertLogEntry>& entries,
                                 const std::set<std::string>& former_names);
+  void set_reachability(const BugId& bug_id, Reachability reachability);
+  void review_untested_filter(const AlertId& alert_id, Verdict verdict);
   void finish_recheck(const AlertId& alert_id);
   void resolve_proven_alert(const AlertId& alert_id);
   void end_demotion(const AlertId& alert_id);
@@ -258,7 +275,7 @@ class FilterCatalog {
   std::map<BugId, InheritedFilter> inherited_filters_;
   // The stored alerts without a proof on the loaded build, each with its key in inherited_filters_.
   std::map<AlertId, BugId> unproven_alerts_;
-  std::set<AlertId> refuted_alert_ids_;  // Since discard_refutations.
+  std::set<AlertId> checked_alert_ids_;  // Since discard_refutations.
   std::set<AlertId> retired_alert_ids_;  // Refuted on the last build that gave them a verdict.
   // Results of hash_relocatable_checks. A record's checks stand for the equal inherited ones.
   std::set<std::uint64_t> own_check_hashes_;
@@ -285,6 +302,7 @@ class FilterCatalog {
   std::set<std::pair<BuildId, BugId>> unreported_filters_;
   asio::steady_timer resend_timer_{context_.io_context};
   std::map<AlertId, BugId> uncovered_bugs_;  // Their alerts are checked again.
+  std::map<AlertId, BugId> untested_bugs_;   // Likewise, once, for Reachability::Untested.
   std::set<BugId> unchecked_bugs_;           // The records without execution.covers_bug.
   std::uint64_t execution_fingerprint_ = 0;  // A sum of hashes, so that one term can be replaced.
   LiveEnforcement live_{context_.events, service_};

@@ -74,7 +74,8 @@ std::uint64_t FilterCatalog::hash_execution_filters(const BugId& bug_id) const {
   std::uint64_t sum = 0;
   for (const auto& [filter_id, filter] : list_execution_filters(bug_id))
     sum += hash_checks(filter_id, *filter);
-  return is_disabled(bug_id) ? -sum : sum;
+  if (is_disabled(bug_id)) return -sum;
+  return is_contained(bug_id) ? 3 * sum : sum;
 }
 
 void FilterCatalog::visit_bugs(const std::function<void(const BugId&)>& visitor) const {
@@ -166,7 +167,7 @@ std::string FilterCatalog::describe_lasting_gap() const {
 }
 
 BugProtection FilterCatalog::get_weakest_protection() const {
-  const auto is_enabled = [this](const BugId& bug_id) { return !is_disabled(bug_id); };
+  const auto is_enabled = std::bind_front(&FilterCatalog::may_block_input, this);
   if (std::ranges::any_of(unchecked_bugs_, is_enabled) ||
       std::ranges::any_of(inherited_filters_, [this](const auto& entry) {
         return needs_verifier(entry.first, entry.second);
@@ -175,7 +176,7 @@ BugProtection FilterCatalog::get_weakest_protection() const {
   }
   bool are_filters_applied = !is_observed_ && live_.is_current();
   for (const auto& [bug_id, reason] : live_.get_failures()) {
-    if (!records_.contains(bug_id) || is_disabled(bug_id)) continue;
+    if (!records_.contains(bug_id) || !is_enabled(bug_id)) continue;
     // A screening replica has the same limit, so it lacks these checks too.
     if (reason.starts_with(kFunctionLimitFailure)) return BugProtection::None;
     are_filters_applied = false;
@@ -204,7 +205,11 @@ FilterCounts FilterCatalog::get_counts() const {
     counts.saved_count += record.has_saved_version && is_in_force ? 1 : 0;
     counts.unsaved_count += record.is_saved && is_in_force ? 0 : 1;
     counts.disabled_count += is_disabled(bug_id) ? 1 : 0;
-    counts.covered_count += find_coverage_gap(bug_id).empty() ? 1 : 0;
+    const bool is_covered = find_coverage_gap(bug_id).empty();
+    counts.covered_count += is_covered ? 1 : 0;
+    if (is_disabled(bug_id) || !is_contained(bug_id)) continue;
+    ++counts.contained_count;
+    counts.uncovered_contained_count += is_covered ? 0 : 1;
   }
   return counts;
 }

@@ -50,6 +50,7 @@ void FilterCatalog::inherit_filter(const StoredFilter& stored, const Result<Filt
   inherited.alert_id = stored.alert_id;
   if (!filter) return;
   inherited.bug = {filter->type, filter->code_location};
+  inherited.is_contained = filter->reachability == Reachability::Contained;
   if (filter->execution.checks.empty()) return;
   const std::uint64_t hash = hash_relocatable_checks(filter->execution);
   inherited_check_hashes_.insert(hash);
@@ -98,7 +99,7 @@ Result<> FilterCatalog::load_unproven_alerts(const std::vector<AlertLogEntry>& e
 }
 
 void FilterCatalog::discard_refutations() {
-  refuted_alert_ids_.clear();
+  checked_alert_ids_.clear();
   StoreTransaction removals;
   std::erase_if(retired_alert_ids_, [&](const AlertId& alert_id) {
     if (unproven_alerts_.contains(alert_id)) return false;
@@ -109,8 +110,8 @@ void FilterCatalog::discard_refutations() {
 }
 
 bool FilterCatalog::needs_check(const AlertId& alert_id) const {
-  return uncovered_bugs_.contains(alert_id) ||
-         (unproven_alerts_.contains(alert_id) && !refuted_alert_ids_.contains(alert_id));
+  return uncovered_bugs_.contains(alert_id) || untested_bugs_.contains(alert_id) ||
+         (unproven_alerts_.contains(alert_id) && !checked_alert_ids_.contains(alert_id));
 }
 
 bool FilterCatalog::is_demoted_alert(const AlertId& alert_id) const {
@@ -119,7 +120,7 @@ bool FilterCatalog::is_demoted_alert(const AlertId& alert_id) const {
          inherited_filters_.at(entry->second).demoted_alert_ids.contains(alert_id);
 }
 
-bool FilterCatalog::is_patched_bug(const BugId& bug_id, const AlertId& alert_id) const {
+bool FilterCatalog::is_retired_bug(const BugId& bug_id, const AlertId& alert_id) const {
   const auto entry = inherited_filters_.find(bug_id);
   return entry != inherited_filters_.end() && !entry->second.is_demoted() &&
          !entry->second.has_proof && !records_.contains(bug_id) &&
@@ -136,10 +137,12 @@ std::vector<AlertId> FilterCatalog::list_unchecked_alerts() const {
     return std::pair(!is_demoted_alert(alert_id), is_disabled(unproven_alerts_.at(alert_id)));
   });
   for (const auto& [alert_id, bug_id] : uncovered_bugs_) alert_ids.push_back(alert_id);
+  for (const auto& [alert_id, bug_id] : untested_bugs_) alert_ids.push_back(alert_id);
   return alert_ids;
 }
 
-void FilterCatalog::record_refutation(const AlertId& alert_id) {
+void FilterCatalog::record_failed_check(const AlertId& alert_id, const CheckResult& result) {
+  review_untested_filter(alert_id, result.verdict);
   if (uncovered_bugs_.contains(alert_id)) {
     const BugId bug_id = uncovered_bugs_.at(alert_id);
     ++records_.at(bug_id).recheck_count;
@@ -147,6 +150,12 @@ void FilterCatalog::record_refutation(const AlertId& alert_id) {
                                   "its stored alert no longer reproduces"});
   }
   if (!unproven_alerts_.contains(alert_id)) return;
+  if (result.verdict == Verdict::Unverifiable) {
+    checked_alert_ids_.insert(alert_id);
+    // Screening holds input that reaches a limit. Its replicas lack every other resource too.
+    if (result.gap->kind != ResourceKind::Limit) end_demotion(alert_id);
+    return;
+  }
   if (retired_alert_ids_.insert(alert_id).second)
     submit_writes({NonReproductionMark{alert_id, kLatestBuildId}});
   finish_recheck(alert_id);
@@ -169,7 +178,7 @@ void FilterCatalog::record_renamed_proof(const AlertId& former_alert_id) {
 }
 
 void FilterCatalog::finish_recheck(const AlertId& alert_id) {
-  refuted_alert_ids_.insert(alert_id);
+  checked_alert_ids_.insert(alert_id);
   if (is_demoted_alert(alert_id)) submit_writes({NonReproductionMark{alert_id, build_id_}});
   end_demotion(alert_id);
 }

@@ -61,6 +61,8 @@ Json describe_listed_filter(const ListedFilter& filter) {
   description["covered"] = coverage_gap.empty();
   if (!coverage_gap.empty()) description["coverage_gap"] = coverage_gap;
   description["execution_hit_count"] = hit_counts.contains(bug_id) ? hit_counts.at(bug_id) : 0;
+  if (filter.state == "enforced" && filter.catalog->is_contained(bug_id))
+    description.update({{"state", "contained"}, {"substitute", filter.record.substitute}});
   if (const DisabledFilter* disablement = filter.catalog->find_disablement(filter.key.bug_id)) {
     description["state"] = "disabled";
     description["disabled_reason"] = disablement->reason;
@@ -147,7 +149,9 @@ Result<> handle_filter_show_request(Agent& agent, const Json& request,
         {{"kind", to_string(check.kind)}, {"location", to_string(check.location)}});
   }
   reply["condition"] =
-      describe_filter(listed.state == "enforced" ? filter : demote_to_screening(filter));
+      describe_filter(listed.state == "enforced" && !listed.catalog->is_contained(key.bug_id)
+                          ? filter
+                          : demote_to_screening(filter));
   agent.get_context().guard.get_filter_hits(
       listed.catalog->get_service(), [reply, bug_id = key.bug_id, send_reply](
                                          const Result<std::vector<FilterHits>>& hits) mutable {
@@ -165,13 +169,15 @@ Result<> handle_filter_test_request(Agent& agent, const Json& request,
   TOCSIN_ASSIGN_OR_RETURN(verdict, service->get_catalog().classify_script(script));
   service->get_pool()->classify_session(
       JobKind::Test, {script}, [verdict, send_reply](const SessionResult& result) {
-        const Verdict expected_verdict =
-            verdict.action == FilterAction::Block ? Verdict::Verified : Verdict::Refuted;
-        const bool is_screened =
-            verdict.action == FilterAction::Screen && result.check.verdict != Verdict::Inconclusive;
+        // No input filter acts on a contained bug.
+        const bool is_violation = result.check.verdict == Verdict::Verified;
+        const bool agrees =
+            result.check.verdict != Verdict::Inconclusive &&
+            (verdict.action == FilterAction::Screen || result.check.is_contained() ||
+             is_violation == (verdict.action == FilterAction::Block));
         Json reply{{"filter_verdict", to_string(verdict.action)},
                    {"replay", describe_check_result(result.check)},
-                   {"agree", is_screened || result.check.verdict == expected_verdict}};
+                   {"agree", agrees}};
         if (verdict.action == FilterAction::Block) reply["filter_id"] = verdict.filter_id.to_hex();
         send_reply(std::move(reply));
       });

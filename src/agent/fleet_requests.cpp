@@ -69,6 +69,7 @@ void add_bug_reports(const Agent& agent, std::size_t max_bytes, fleet_wire::Self
     const Result<BugId> bug_id = BugId::from_bytes(bug.filter_id());
     if (service != nullptr && bug_id) {
       bug.set_is_disabled(service->get_catalog().is_disabled(*bug_id));
+      bug.set_is_contained(service->get_catalog().is_contained(*bug_id));
       if (service->get_catalog().get_records().contains(*bug_id)) bug.set_is_retired(false);
       bug.set_overrides_retirement(service->get_catalog().has_saved_filter(*bug_id) &&
                                    has_retired_filter(agent, bug.service()));
@@ -91,6 +92,28 @@ void add_filter_ids(const Agent& agent, std::size_t max_bytes, fleet_wire::SelfR
   }
 }
 
+// Leaves half of max_bytes to the bug reports.
+void add_verdict_details(const Agent& agent, std::size_t max_bytes,
+                         fleet_wire::SelfReport& report) {
+  constexpr int kMaxAlertCount = 8;
+  for (fleet_wire::ServiceReport& entry : *report.mutable_services()) {
+    const VerdictLedger& ledger = agent.find_service(entry.name())->get_ledger();
+    const fleet_wire::ServiceReport summary = entry;
+    entry.set_package_version(ledger.get_package_version());
+    const auto& alerts = ledger.get_entries();
+    for (auto alert = alerts.rbegin(); alert != alerts.rend(); ++alert) {
+      const fleet_wire::AlertState state = ledger.get_state(*alert);
+      if (state == fleet_wire::UNVERIFIABLE && entry.gap().empty())
+        entry.set_gap(Bytes(to_string(alert->result.gap->kind)));
+      if (entry.unproven_alerts_size() == kMaxAlertCount) continue;
+      fleet_wire::UnprovenAlert& unproven = *entry.add_unproven_alerts();
+      unproven.set_id_prefix(load_big_endian<std::uint64_t>(alert->alert_id.as_bytes()));
+      unproven.set_state(state);
+    }
+    if (report.ByteSizeLong() > max_bytes / 2) entry = summary;
+  }
+}
+
 fleet_wire::SelfReport make_self_report(const Agent& agent, std::size_t max_bytes) {
   const TimePoint current_time = get_current_time();
   const overlay::LeaseState lease_state =
@@ -106,7 +129,7 @@ fleet_wire::SelfReport make_self_report(const Agent& agent, std::size_t max_byte
     entry.set_name(name);
     if (const auto& start = service->get_last_start())
       entry.set_build_id_prefix(load_big_endian<std::uint32_t>(start->build_id.as_bytes()));
-    entry.set_can_verify(service->can_verify());
+    entry.set_can_verify(can_verify(agent, *service));
     entry.set_is_observing(settings.mode == GuardMode::Observe);
     entry.set_is_gate_closed(lease_state != overlay::LeaseState::Open && !entry.is_observing() &&
                              settings.gate_policy == GatePolicy::Hold &&
@@ -115,8 +138,9 @@ fleet_wire::SelfReport make_self_report(const Agent& agent, std::size_t max_byte
     entry.set_unsaved_filter_count(filters.unsaved_count);
     entry.set_disabled_filter_count(filters.disabled_count);
     entry.set_has_retained_filter(!service->get_catalog().list_retained_filters().empty());
-    entry.set_has_refuted_alert(service->get_check_count(Verdict::Refuted) > 0);
-    entry.set_has_retired_filter(has_retired_filter(agent, name));
+    entry.set_contained_filter_count(filters.contained_count);
+    entry.set_has_unstopped_bug(filters.uncovered_contained_count > 0 && !entry.is_observing());
+    entry.set_alert_state(service->get_ledger().get_state());
     entry.set_has_warning(
         has_host_warning ||
         !list_service_warnings(agent, *service, agent.get_recent_guard_status(name)).empty());
@@ -124,6 +148,7 @@ fleet_wire::SelfReport make_self_report(const Agent& agent, std::size_t max_byte
   if (const auto directives = agent.get_directives().get_set().get_entries(); !directives.empty())
     report.set_newest_directive_unix_ms(directives.front().directive.issue_unix_ms);
   add_filter_ids(agent, max_bytes, report);
+  add_verdict_details(agent, max_bytes, report);
   add_bug_reports(agent, max_bytes, report);
   return report;
 }
@@ -167,7 +192,7 @@ Result<> handle_fleet_status_request(Agent& agent, const Json& request,
           return send_reply(
               make_error("no host that answered has service=\"{}\"", escape_bytes(service_name)));
         }
-        send_reply(summarize_fleet(*roster, answers, own_report, service_name));
+        send_reply(summarize_fleet(*roster, answers, service_name));
       },
       get_current_time());
 }

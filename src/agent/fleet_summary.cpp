@@ -3,6 +3,7 @@
 #include <set>
 
 #include "agent/control_client.h"
+#include "agent/verdict_ledger.h"
 
 namespace tocsin {
 namespace {
@@ -12,44 +13,110 @@ using fleet_wire::SelfReport;
 using fleet_wire::ServiceReport;
 using Json = nlohmann::json;
 
-constexpr std::array kStateNames = {"protected",         "reached",   "exposed",     "disabled",
-                                    "patched",           "no_filter", "unsaved",     "observing",
-                                    "cannot_verify",     "warning",   "cut_off",     "catching_up",
-                                    "missing_directive", "truncated", "unreachable", "not_asked"};
+constexpr std::array kStateNames = {
+    "protected",    "contained",         "reached",        "exposed",     "disabled",
+    "unverifiable", "inconclusive",      "not_reproduced", "patched",     "no_filter",
+    "unsaved",      "observing",         "cannot_verify",  "warning",     "cut_off",
+    "catching_up",  "missing_directive", "truncated",      "unreachable", "not_asked"};
 // Hostile hosts can invent rows without limit. Those that most hosts report are kept.
 constexpr std::size_t kMaxListedRowCount = 50'000;
 
-bool has_all_filters(const ServiceReport& service, const ServiceReport& own) {
-  if (service.saved_filter_count() < own.saved_filter_count() + own.disabled_filter_count())
-    return false;
-  const std::set<std::uint32_t> prefixes(service.filter_id_prefixes().begin(),
-                                         service.filter_id_prefixes().end());
-  return prefixes.empty() ||
-         std::all_of(own.filter_id_prefixes().begin(), own.filter_id_prefixes().end(),
-                     [&](std::uint32_t prefix) { return prefixes.contains(prefix); });
-}
-
-// The state of a service that has neither an unsaved nor a disabled filter. `own` is the same
-// service on the querying host, if it has proved a bug in it.
-std::string classify_filters(const ServiceReport& service, const ServiceReport* own) {
-  if (own != nullptr && own->build_id_prefix() == service.build_id_prefix())
-    return has_all_filters(service, *own) ? "protected" : "exposed";
-  if (service.saved_filter_count() > 0 || service.has_retained_filter()) return "protected";
-  const bool is_reliable =
-      service.can_verify() && !service.has_warning() && !service.is_gate_closed();
-  return is_reliable &&
-                 (service.has_retired_filter() || (own != nullptr && service.has_refuted_alert()))
-             ? "patched"
-             : "no_filter";
-}
-
-const ServiceReport* find_vulnerable_service(const SelfReport& report, const std::string& name) {
-  for (const ServiceReport& service : report.services()) {
-    if (service.name() == name &&
-        service.saved_filter_count() + service.disabled_filter_count() > 0)
-      return &service;
+// What the answers show of the fleet as a whole. The querying host counts like any other, so every
+// host gives the same states. A claim counts only if more hosts make it than can be hostile.
+class FleetConsensus {
+ public:
+  void add_report(const SelfReport& report) {
+    directive_times_.insert(report.newest_directive_unix_ms());
+    std::set<BuildKey> counted_keys;
+    for (const ServiceReport& service : report.services()) {
+      if (!counted_keys.insert(make_key(service)).second) continue;
+      Build& build = builds_[make_key(service)];
+      const std::uint64_t filter_count = count_filters(service);
+      build.filter_counts.insert(filter_count);
+      if (filter_count > 0 || service.has_retired_filter() || service.has_retained_filter())
+        attacked_services_.insert(service.name());
+      for (const std::uint32_t prefix : list_filter_ids(service)) ++build.host_counts_by_id[prefix];
+    }
+    for (const BugReport& bug : report.bugs()) attacked_services_.insert(bug.service());
   }
-  return nullptr;
+
+  // Call it after the last add_report.
+  void finish_counts() {
+    directive_time_ = select_supported_maximum(directive_times_);
+    for (auto& [key, build] : builds_) {
+      build.expected_filter_count = select_supported_maximum(build.filter_counts);
+      std::erase_if(build.host_counts_by_id, [&build = build](const auto& entry) {
+        return entry.second <= count_tolerated_liars(build.filter_counts.size());
+      });
+    }
+  }
+
+  [[nodiscard]] bool lacks_directive(const SelfReport& report) const {
+    return report.newest_directive_unix_ms() < directive_time_;
+  }
+  [[nodiscard]] bool has_known_bug(const ServiceReport& service) const {
+    return attacked_services_.contains(service.name());
+  }
+  // Whether the other hosts with this build have a filter that this one has not.
+  [[nodiscard]] bool lacks_filter(const ServiceReport& service) const {
+    const Build& build = builds_.at(make_key(service));
+    const std::set<std::uint32_t> filter_ids = list_filter_ids(service);
+    return count_filters(service) < build.expected_filter_count ||
+           (!filter_ids.empty() &&
+            std::ranges::any_of(build.host_counts_by_id, [&](const auto& entry) {
+              return !filter_ids.contains(entry.first);
+            }));
+  }
+
+ private:
+  using BuildKey = std::pair<std::string, std::uint32_t>;
+  struct Build {
+    std::multiset<std::uint64_t> filter_counts;  // One for each host.
+    std::map<std::uint32_t, std::size_t> host_counts_by_id;
+    std::uint64_t expected_filter_count = 0;
+  };
+
+  static BuildKey make_key(const ServiceReport& service) {
+    return {service.name(), service.build_id_prefix()};
+  }
+  static std::uint64_t count_filters(const ServiceReport& service) {
+    return std::uint64_t{service.saved_filter_count()} + service.disabled_filter_count();
+  }
+  static std::set<std::uint32_t> list_filter_ids(const ServiceReport& service) {
+    return {service.filter_id_prefixes().begin(), service.filter_id_prefixes().end()};
+  }
+  static std::size_t count_tolerated_liars(std::size_t host_count) { return 3 * host_count / 10; }
+  // Returns the greatest value that an honest host has reached.
+  static std::uint64_t select_supported_maximum(const std::multiset<std::uint64_t>& values) {
+    if (values.empty()) return 0;
+    return *std::next(values.rbegin(),
+                      static_cast<std::ptrdiff_t>(count_tolerated_liars(values.size())));
+  }
+
+  std::map<BuildKey, Build> builds_;
+  std::set<std::string> attacked_services_;
+  std::multiset<std::uint64_t> directive_times_;
+  std::uint64_t directive_time_ = 0;
+};
+
+fleet_wire::AlertState get_alert_state(const ServiceReport& service) {
+  return service.has_refuted_alert() || service.has_retired_filter() ? fleet_wire::NOT_REPRODUCED
+                                                                     : service.alert_state();
+}
+
+// The state of a service that has neither an unsaved nor a disabled filter.
+std::string classify_filters(const ServiceReport& service, const FleetConsensus& fleet) {
+  if (fleet.lacks_filter(service) || service.has_unstopped_bug()) return "exposed";
+  if (service.contained_filter_count() > 0) return "contained";
+  if (service.saved_filter_count() > 0 || service.has_retained_filter()) return "protected";
+  const fleet_wire::AlertState state = get_alert_state(service);
+  // On a day without a worm, a refuted alert is a forgery.
+  const bool is_refutation_reliable =
+      service.can_verify() && !service.is_gate_closed() && fleet.has_known_bug(service);
+  if (state == fleet_wire::NO_ALERT || !fleet_wire::AlertState_IsValid(state) ||
+      (state == fleet_wire::NOT_REPRODUCED && !is_refutation_reliable))
+    return "no_filter";
+  return std::string(get_state_name(state));
 }
 
 void select_service(SelfReport& report, const std::string& name) {
@@ -65,31 +132,34 @@ void select_service(SelfReport& report, const std::string& name) {
 }
 
 // Returns the members of kStateNames that apply.
-std::set<std::string> classify_host(const SelfReport& report, const SelfReport& own_report) {
+std::set<std::string> classify_host(const SelfReport& report, const FleetConsensus& fleet) {
   std::set<std::string> states;
   const auto add_state = [&](bool condition, const std::string& state) {
     if (condition) states.insert(state);
   };
-  add_state(report.newest_directive_unix_ms() < own_report.newest_directive_unix_ms(),
-            "missing_directive");
+  add_state(fleet.lacks_directive(report), "missing_directive");
   add_state(report.omits_bugs(), "truncated");
   add_state(report.services().empty(), "no_filter");
   for (const BugReport& bug : report.bugs()) add_state(bug.reach_time() != 0, "reached");
   for (const ServiceReport& service : report.services()) {
     add_state(!service.can_verify(), "cannot_verify");
     add_state(service.has_warning(), "warning");
+    add_state(service.alert_state() == fleet_wire::UNVERIFIABLE, "unverifiable");
     add_state(service.is_gate_closed(), report.is_catching_up() ? "catching_up" : "cut_off");
     add_state(service.unsaved_filter_count() > 0, "unsaved");
     add_state(service.disabled_filter_count() > 0, "disabled");
     add_state(service.is_observing(), "observing");
     add_state(service.unsaved_filter_count() == 0 && service.disabled_filter_count() == 0,
-              classify_filters(service, find_vulnerable_service(own_report, service.name())));
+              classify_filters(service, fleet));
   }
   const auto has_state = [&](const char* state) { return states.contains(state); };
   const bool is_at_risk = std::ranges::any_of(
       std::array{"reached", "exposed", "disabled", "unsaved", "observing"}, has_state);
-  if (is_at_risk || has_state("protected") || has_state("patched")) states.erase("no_filter");
-  if (is_at_risk) states.erase("protected");
+  if (is_at_risk || std::ranges::any_of(std::array{"protected", "contained", "unverifiable",
+                                                   "inconclusive", "not_reproduced", "patched"},
+                                        has_state))
+    states.erase("no_filter");
+  if (is_at_risk || has_state("contained")) states.erase("protected");
   return states;
 }
 
@@ -98,6 +168,16 @@ class Outbreak {
  public:
   void add_report(const SelfReport& report) {
     ++report_count_;
+    for (const ServiceReport& service : report.services()) {
+      const fleet_wire::AlertState state = get_alert_state(service);
+      if (state == fleet_wire::NO_ALERT || service.saved_filter_count() > 0) continue;
+      const Json row{{"service", escape_bytes(service.name())},
+                     {"build", fmt::format("{:08x}", service.build_id_prefix())},
+                     {"package", escape_bytes(service.package_version())},
+                     {"state", get_state_name(state)},
+                     {"lacks", escape_bytes(service.gap())}};
+      count_host(builds_[row.dump()], 0);
+    }
     for (const BugReport& bug : report.bugs()) {
       if (bug.filter_id().size() == sizeof(BugId) && !bug.is_retired())
         count_host(filters_[bug.filter_id() + bug.service()], 0);
@@ -106,6 +186,14 @@ class Outbreak {
           count_host(attackers_[endpoint->address], source.exploit_count());
       }
     }
+  }
+
+  // The builds that have checked an alert and have no filter.
+  [[nodiscard]] Json list_builds() const {
+    Json rows = Json::array();
+    for (const Entry* entry : select_entries(builds_))
+      rows.emplace_back(Json::parse(entry->first))["host_count"] = entry->second.host_count;
+    return rows;
   }
 
   [[nodiscard]] Json list_filters() const {
@@ -165,6 +253,7 @@ class Outbreak {
 
   CountMap filters_;  // By filter ID followed by service name.
   CountMap attackers_;
+  CountMap builds_;  // By the JSON text of their row.
   std::uint32_t report_count_ = 0;
 };
 
@@ -178,7 +267,8 @@ void write_bug_events(const BugReport& bug, EventWriter write_event) {
                {{"alert_id", encode_hex(bug.alert_id())},
                 {"type", bug.type()},
                 {"site", bug.code_location()}});
-  add_bug_line("filter_saved", bug.save_time(), {{"blocked_count", bug.blocked_count()}});
+  add_bug_line("filter_saved", bug.save_time(),
+               {{"blocked_count", bug.blocked_count()}, {"contained", bug.is_contained()}});
   if (bug.is_disabled()) add_bug_line("filter_disabled", bug.save_time());
   if (bug.is_retired()) add_bug_line("filter_retired", bug.save_time());
   add_bug_line("known_bug_reached", bug.reach_time(), {{"reached_service", true}, {"client", ""}});
@@ -191,7 +281,21 @@ void write_bug_events(const BugReport& bug, EventWriter write_event) {
 }  // namespace
 
 Json summarize_fleet(const Roster& roster, const std::vector<overlay::HostReport>& answers,
-                     const fleet_wire::SelfReport& own_report, const std::string& service_name) {
+                     const std::string& service_name) {
+  // Each report is parsed twice, because those of a large fleet take much memory.
+  const auto parse_report = [&](const overlay::HostReport& answer, SelfReport& report) {
+    if (answer.state != overlay::HostReport::State::Answered ||
+        !report.ParseFromString(answer.report))
+      return false;
+    select_service(report, service_name);
+    return true;
+  };
+  FleetConsensus fleet;
+  for (const overlay::HostReport& answer : answers) {
+    if (SelfReport report; parse_report(answer, report)) fleet.add_report(report);
+  }
+  fleet.finish_counts();
+
   Json empty_counts{{"host_count", 0}};
   for (const std::string state : kStateNames) empty_counts[state + "_count"] = 0;
   Json totals = empty_counts;
@@ -206,10 +310,8 @@ Json summarize_fleet(const Roster& roster, const std::vector<overlay::HostReport
     };
     std::set<std::string> states = {
         answer.state == overlay::HostReport::State::NotAsked ? "not_asked" : "unreachable"};
-    if (SelfReport report; answer.state == overlay::HostReport::State::Answered &&
-                           report.ParseFromString(answer.report)) {
-      select_service(report, service_name);
-      states = classify_host(report, own_report);
+    if (SelfReport report; parse_report(answer, report)) {
+      states = classify_host(report, fleet);
       outbreak.add_report(report);
     }
     increment_count("host_count");
@@ -224,6 +326,7 @@ Json summarize_fleet(const Roster& roster, const std::vector<overlay::HostReport
   return {{"self_reported", true},
           {"totals", std::move(totals)},
           {"sites", std::move(sites)},
+          {"builds", outbreak.list_builds()},
           {"filters", outbreak.list_filters()},
           {"attackers", outbreak.list_attackers(roster)},
           {"hosts", std::move(hosts)}};
@@ -245,6 +348,11 @@ std::string convert_report_to_events(const std::string& host_name, ByteView enco
   for (const ServiceReport& service : report.services()) {
     write_event("service_configured", service.name(), 0,
                 {{"mode", service.is_observing() ? "observe" : "enforce"}});
+    for (const fleet_wire::UnprovenAlert& alert : service.unproven_alerts()) {
+      write_event("alert_unproven", service.name(), 0,
+                  {{"alert_id", fmt::format("{:016x}", alert.id_prefix())},
+                   {"state", get_state_name(alert.state())}});
+    }
   }
   std::uint64_t last_save_time = 0;
   for (const BugReport& bug : report.bugs()) {
@@ -255,7 +363,9 @@ std::string convert_report_to_events(const std::string& host_name, ByteView enco
   for (const BugReport& bug : report.bugs()) {
     if (!bug.overrides_retirement()) continue;
     write_event("filter_restored", bug.service(), last_save_time + 1,
-                {{"filter_id", encode_hex(bug.filter_id())}, {"disabled", bug.is_disabled()}});
+                {{"filter_id", encode_hex(bug.filter_id())},
+                 {"disabled", bug.is_disabled()},
+                 {"contained", bug.is_contained()}});
   }
   return lines;
 }

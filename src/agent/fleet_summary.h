@@ -10,11 +10,11 @@
 // Interprets the untrusted answers to a fleet query. No I/O.
 namespace tocsin {
 
-// Returns the reply to "fleet_status". An empty service_name selects every service. A host's states
-// depend only on its own answer and on own_report, so no host can change those of another.
+// Returns the reply to "fleet_status". An empty service_name selects every service. The result
+// depends only on the answers, not on the querying host. Up to 30% of the hosts with one build
+// cannot change the states of the others.
 [[nodiscard]] nlohmann::json summarize_fleet(const Roster& roster,
                                              const std::vector<overlay::HostReport>& answers,
-                                             const fleet_wire::SelfReport& own_report,
                                              const std::string& service_name);
 
 // Returns the lines of an event log from which an incident report draws the same conclusions.

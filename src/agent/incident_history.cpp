@@ -87,7 +87,33 @@ void IncidentHistory::record_crash(const std::string& service, const std::string
   save_history();
 }
 
+std::string IncidentHistory::get_test_failure(std::string_view service,
+                                              std::string_view build_id) const {
+  for (const fleet_wire::FailedTest& test : history_.failed_tests()) {
+    if (test.service() == service && test.build_id() == build_id) return test.error();
+  }
+  return {};
+}
+
+void IncidentHistory::record_test(const nlohmann::json& event) {
+  const std::string service = event.value("service", "");
+  const std::string error = event.value("error", "");
+  auto& tests = *history_.mutable_failed_tests();
+  const auto entry = std::find_if(tests.begin(), tests.end(),
+                                  [&](const auto& test) { return test.service() == service; });
+  if (entry == tests.end() && error.empty()) return;
+  if (entry != tests.end()) tests.erase(entry);
+  if (!error.empty()) {
+    fleet_wire::FailedTest& test = *tests.Add();
+    test.set_service(service);
+    test.set_build_id(event.value("build_id", ""));
+    test.set_error(error);
+  }
+  save_history();
+}
+
 void IncidentHistory::add_event(const nlohmann::json& event) {
+  if (event.at("event") == "service_tested") return record_test(event);
   if (event.at("event") == "crash_unexplained")
     return record_crash(event.value("service", ""), event.value("reason", ""));
   if (event.value("may_hold_credential", false)) {

@@ -34,8 +34,12 @@ class IncidentHistory {
   }
   // Empty unless the service has crashed without an alert.
   [[nodiscard]] std::string get_unexplained_crash(std::string_view service) const;
+  // Empty unless the latest `service test` of this build has failed.
+  [[nodiscard]] std::string get_test_failure(std::string_view service,
+                                             std::string_view build_id) const;
 
  private:
+  void record_test(const nlohmann::json& event);
   void record_crash(const std::string& service, const std::string& reason);
   fleet_wire::BugReport& find_or_add_bug(const std::string& service, const Bytes& filter_id);
   void save_history();

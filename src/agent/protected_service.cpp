@@ -210,6 +210,7 @@ void ProtectedService::start_pool() {
   input_filters_ = std::make_unique<InputFilterUpdater>(
       context_.io_context, *pool_, std::bind_front(&ProtectedService::install_input_filter, this));
   start_detector();
+  ledger_.set_replicas(last_start_->build_id, pool_spec_);
   reverifier_.start_passes();
   context_.node.handle_replica_change(get_current_time());
 }
@@ -225,7 +226,7 @@ void ProtectedService::set_gate_override(TimePoint deadline) {
   context_.guard.set_gate_override(config_.name, deadline);
 }
 
-bool ProtectedService::can_verify() const {
+bool ProtectedService::has_working_replicas() const {
   const WorkerPoolStatus status = get_pool_status();
   return status.is_ready && status.error.empty();
 }

@@ -10,6 +10,7 @@
 #include "agent/alert_reverifier.h"
 #include "agent/filter_catalog.h"
 #include "agent/service_screening.h"
+#include "agent/verdict_ledger.h"
 #include "config/config.h"
 #include "detector/detector.h"
 #include "supervisor/service_monitor.h"
@@ -65,7 +66,9 @@ class ProtectedService {
   [[nodiscard]] WorkerPoolStatus get_pool_status() const {
     return pool_ ? pool_->get_status() : WorkerPoolStatus{};
   }
-  [[nodiscard]] bool can_verify() const;
+  [[nodiscard]] bool has_working_replicas() const;
+  [[nodiscard]] VerdictLedger& get_ledger() { return ledger_; }
+  [[nodiscard]] const VerdictLedger& get_ledger() const { return ledger_; }
   [[nodiscard]] TimePoint get_gate_override() const { return gate_override_; }
   // The most recent start, also while the service is stopped.
   [[nodiscard]] const std::optional<RunningService>& get_last_start() const { return last_start_; }
@@ -82,6 +85,7 @@ class ProtectedService {
     EncodedAlert alert;
     Bug bug;
     BugId bug_id;
+    std::optional<ReplicaGap> gap;  // As in CheckResult.
   };
 
   struct PendingCheck {
@@ -144,9 +148,12 @@ class ProtectedService {
   void record_config();
   void start_pool();
   void start_detector();
-  void install_filter(EncodedAlert alert, Filter filter);
+  void install_filter(Proof proof, Filter filter);
+  void send_screening_verdict(const SessionResult& result, GuardClient::VerdictSender send_verdict);
+  void resume_screenings();
+  void confirm_bug(const BugId& bug_id);
   void install_input_filter(Filter filter);
-  Proof record_proof(const Alert& alert, const Bug& bug);
+  Proof record_proof(const Alert& alert, const Bug& bug, std::optional<ReplicaGap> gap);
   void publish_alert(const Proof& proof);
   void write_proof_event(std::string_view name, const Proof& proof, nlohmann::json fields);
 
@@ -175,7 +182,11 @@ class ProtectedService {
   TimePoint last_filter_time_;  // When a filter was last sent to the guard.
   ServiceScreening screening_;
   AlertReverifier reverifier_;
-  std::shared_ptr<DeferredStart> deferred_start_;  // Resetting it cancels its timer.
+  VerdictLedger ledger_{context_, config_.name};
+  // Screened input that reaches a contained bug, until that bug has its execution filter.
+  std::vector<std::pair<BugId, GuardClient::VerdictSender>> waiting_screenings_;
+  TimePoint confirmation_time_ = TimePoint::min();  // Of the latest contained bug.
+  std::shared_ptr<DeferredStart> deferred_start_;   // Resetting it cancels its timer.
   bool is_partially_stopped_ = false;  // The back end stays open for its remaining listeners.
   bool is_backend_pending_ = false;    // The last start waits for its execution filters.
   std::shared_ptr<ServiceMonitor> supervisor_;

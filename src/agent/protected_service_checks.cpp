@@ -26,12 +26,13 @@ void ProtectedService::abandon_checks() {
   pool_.reset();
   for (PendingCheck& check : std::exchange(pending_checks_, {})) {
     if (std::optional<Proof>& proof = check.proof) {
-      install_filter(std::move(proof->alert),
-                     make_script_filter(proof->bug, to_script(check.alert)));
+      Filter filter = make_script_filter(proof->bug, to_script(check.alert));
+      install_filter(std::move(*proof), std::move(filter));
     } else {
       post_inconclusive_result(std::move(check.handler));
     }
   }
+  resume_screenings();
 }
 
 void ProtectedService::check_alert(const Alert& alert, ClaimMatching matching,
@@ -67,8 +68,9 @@ void ProtectedService::start_check(PendingCheck pending_check) {
       {.on_verdict = [this, check](const CheckResult& result) { handle_verdict(check, result); },
        .on_filter =
            [this, check](Filter filter) {
-             install_filter(std::move(check->proof->alert), std::move(filter));
+             install_filter(std::move(*check->proof), std::move(filter));
              pending_checks_.erase(check);
+             resume_screenings();
            },
        .on_missing_library = [this, check] { wait_for_libraries(check); }},
       check->attempt);
@@ -76,24 +78,27 @@ void ProtectedService::start_check(PendingCheck pending_check) {
 
 void ProtectedService::handle_verdict(std::list<PendingCheck>::iterator check,
                                       const CheckResult& result) {
-  if (check->is_exact_trial && result.verdict == Verdict::Refuted) {
+  if (check->is_exact_trial &&
+      (result.verdict == Verdict::Refuted || result.verdict == Verdict::Unverifiable)) {
     PendingCheck next_check = std::move(*check);
     pending_checks_.erase(check);
     next_check.has_failed_exact_trial = true;
     return start_check(std::move(next_check));
   }
   ++check_counts_.at(static_cast<std::size_t>(result.verdict));
+  ledger_.record_verdict(EncodedAlert(check->alert).id, result);
   const VerdictHandler handler = std::move(check->handler);
   if (result.verdict == Verdict::Verified) {
-    const Proof& proof = check->proof.emplace(record_proof(check->alert, result.bug));
+    const Proof& proof = check->proof.emplace(record_proof(check->alert, result.bug, result.gap));
     if (check->is_exact_trial) catalog_.record_exact_proof(proof.alert.id);
     if (result.is_hardening_abort) catalog_.record_hardening_proof(proof.alert.id);
     write_proof_event(
         "alert_verified", proof,
         {{"check_ms", to_milliseconds(get_current_time() - check->start_time)},
          {"queue_ms", to_milliseconds(check->attempt.value_or(CheckAttempt()).queue_duration)},
-         {"failed_check_count",
-          get_check_count(Verdict::Refuted) + get_check_count(Verdict::Inconclusive)}});
+         {"failed_check_count", get_check_count(Verdict::Refuted) +
+                                    get_check_count(Verdict::Unverifiable) +
+                                    get_check_count(Verdict::Inconclusive)}});
     if (check->should_publish) publish_alert(proof);
   } else {
     pending_checks_.erase(check);
@@ -102,8 +107,10 @@ void ProtectedService::handle_verdict(std::list<PendingCheck>::iterator check,
   handler(result);
 }
 
-ProtectedService::Proof ProtectedService::record_proof(const Alert& alert, const Bug& bug) {
-  Proof proof{EncodedAlert(alert), bug, compute_bug_id(bug.type, bug.code_location)};
+ProtectedService::Proof ProtectedService::record_proof(const Alert& alert, const Bug& bug,
+                                                       std::optional<ReplicaGap> gap) {
+  Proof proof{EncodedAlert(alert), bug, compute_bug_id(bug.type, bug.code_location),
+              std::move(gap)};
   context_.archive.remember_alert(proof.alert);
   input_filters_->offer_input(bug, to_script(alert));
   return proof;
@@ -117,6 +124,7 @@ void ProtectedService::write_proof_event(std::string_view name, const Proof& pro
   fields["first_seen_unix_ms"] = catalog_.record_first_seen_time(proof.bug_id);
   fields["type"] = to_string(proof.bug.type);
   fields["site"] = proof.bug.code_location;
+  if (proof.gap) fields["substitute"] = describe_gap(*proof.gap);
   context_.events.write_event(name, std::move(fields));
 }
 
@@ -125,13 +133,15 @@ void ProtectedService::publish_alert(const Proof& proof) {
                               proof.alert.encoding, get_current_time());
 }
 
-void ProtectedService::install_filter(EncodedAlert alert, Filter filter) {
+void ProtectedService::install_filter(Proof proof, Filter filter) {
+  filter.reachability = proof.gap ? Reachability::Contained : Reachability::Confirmed;
+  filter.substitute = proof.gap ? describe_gap(*proof.gap) : "";
   const Bug bug{filter.type, filter.code_location};
   const bool is_covered = filter.execution.covers_bug;
   const bool is_new_bug =
       !catalog_.get_records().contains(compute_bug_id(bug.type, bug.code_location));
   last_filter_time_ = get_current_time();
-  catalog_.install_filter(std::move(alert), std::move(filter));
+  catalog_.install_filter(std::move(proof.alert), std::move(filter));
   if (!is_covered && is_new_bug) reverifier_.reset_backoff();
 }
 
@@ -140,6 +150,7 @@ void ProtectedService::install_input_filter(Filter filter) {
       catalog_.get_records().find(compute_bug_id(filter.type, filter.code_location));
   if (record == catalog_.get_records().end()) return;
   if (const Result<Alert> alert = context_.archive.load_alert(record->second.alert_id)) {
+    filter.reachability = Reachability::Untested;  // A derivation does not test substitutes.
     catalog_.install_filter(EncodedAlert(*alert), std::move(filter));
   }
 }

@@ -30,6 +30,7 @@ void ProtectedService::start_detector() {
           [this] {
             if (deferred_crash_reason_) record_unexplained_crash(*deferred_crash_reason_);
             unexplained_crashes_.clear();
+            resume_screenings();
             serve_deferred_build();
             replace_outdated_pool();
           },
@@ -67,10 +68,18 @@ void ProtectedService::handle_filter_hit(ExecutionFilterHit hit) {
   catalog_.get_live_enforcement().handle_hit(hit);
   if (catalog_.get_records().contains(hit.bug_id)) {
     if (detector_) detector_->report_filter_hit();
+    confirm_bug(hit.bug_id);
+    if (get_current_time() < confirmation_time_ + kEnforcementMargin) return;
     return report_bypass(hit.bug_id, "an execution filter stopped it in the live service", {});
   }
   // An inherited check has acted, so this build has the bug and needs an alert that reaches it.
   if (hit.action == HitAction::EndedProcess) report_crash(std::nullopt);
+}
+
+void ProtectedService::confirm_bug(const BugId& bug_id) {
+  if (!catalog_.is_contained(bug_id)) return;
+  last_filter_time_ = confirmation_time_ = get_current_time();
+  catalog_.confirm_bug(bug_id);
 }
 
 void ProtectedService::report_crash(std::optional<std::uint64_t> target_address) {
@@ -98,7 +107,7 @@ void ProtectedService::handle_detection(Detection detection) {
   Finding& finding = detection.finding;
   const bool has_reached_service =
       detection.source != DetectionSource::Screening || config_.guard.mode == GuardMode::Observe;
-  Proof proof = record_proof(finding.alert, finding.bug);
+  Proof proof = record_proof(finding.alert, finding.bug, finding.gap);
   nlohmann::json fields{{"detector", to_string(detection.source)}};
   if (finding.may_hold_credential) fields["may_hold_credential"] = true;
   if (detection.is_attributed) {
@@ -115,14 +124,19 @@ void ProtectedService::handle_detection_filter(Filter filter) {
   const auto check = std::ranges::find_if(pending_checks_, [&](const PendingCheck& entry) {
     return entry.is_detection && entry.proof->bug.code_location == filter.code_location;
   });
-  install_filter(std::move(check->proof->alert), std::move(filter));
+  install_filter(std::move(*check->proof), std::move(filter));
   pending_checks_.erase(check);
+  resume_screenings();
 }
 
 void ProtectedService::handle_known_bug_reached(const Bug& bug, const ObservedSession& session) {
   unexplained_crashes_.clear();
   recent_execs_.clear();
   const BugId bug_id = compute_bug_id(bug.type, bug.code_location);
+  confirm_bug(bug_id);
+  for (PendingCheck& check : pending_checks_) {
+    if (check.proof && check.proof->bug_id == bug_id) check.proof->gap.reset();
+  }
   context_.events.write_event("known_bug_reached",
                               {{"service", config_.name},
                                {"filter_id", bug_id.to_hex()},
@@ -156,18 +170,54 @@ void ProtectedService::screen_session(ObservedSession session,
   if (!detector_) return send_verdict({ScreeningOutcome::Inconclusive});
   detector_->screen_session(std::move(session), [this, send_verdict = std::move(send_verdict)](
                                                     const SessionResult& result) {
-    if (result.check.verdict == Verdict::Inconclusive)
-      return send_verdict({ScreeningOutcome::Inconclusive});
-    if (result.has_ended_early) return send_verdict({ScreeningOutcome::EndedEarly});
-    if (result.check.verdict == Verdict::Refuted) return send_verdict({ScreeningOutcome::Pass});
-    const BugId bug_id = compute_bug_id(result.check.bug.type, result.check.bug.code_location);
-    const bool is_disabled = catalog_.is_disabled(bug_id);
-    // The replay stops at a violation, so it has not classified the input after a disabled bug's.
-    if (is_disabled) return send_verdict({ScreeningOutcome::EndedEarly, bug_id});
-    send_verdict({result.depends_on_end_of_input ? ScreeningOutcome::BlockAtEndOfInput
-                                                 : ScreeningOutcome::Block,
-                  bug_id});
+    send_screening_verdict(result, send_verdict);
   });
+}
+
+void ProtectedService::send_screening_verdict(const SessionResult& result,
+                                              GuardClient::VerdictSender send_verdict) {
+  const CheckResult& check = result.check;
+  // A violation may lie beyond the limit, and only an execution filter would stop it then.
+  const bool may_hide_violation = check.gap && check.gap->kind == ResourceKind::Limit &&
+                                  catalog_.get_weakest_protection() != BugProtection::Covered;
+  if (check.verdict == Verdict::Inconclusive || may_hide_violation)
+    return send_verdict({ScreeningOutcome::Inconclusive});
+  if (result.has_ended_early) return send_verdict({ScreeningOutcome::EndedEarly});
+  if (check.verdict != Verdict::Verified) return send_verdict({ScreeningOutcome::Pass});
+  const BugId bug_id = compute_bug_id(check.bug.type, check.bug.code_location);
+  // The replay stops at a violation, so it has not classified the input after a disabled bug's.
+  if (catalog_.is_disabled(bug_id)) return send_verdict({ScreeningOutcome::EndedEarly, bug_id});
+  const auto is_contained_proof = [&](const PendingCheck& entry) {
+    return entry.proof && entry.proof->bug_id == bug_id && entry.proof->gap;
+  };
+  if (catalog_.get_records().contains(bug_id)
+          ? catalog_.is_contained(bug_id)
+          : check.is_contained() || std::ranges::any_of(pending_checks_, is_contained_proof)) {
+    waiting_screenings_.emplace_back(bug_id, std::move(send_verdict));
+    return resume_screenings();
+  }
+  send_verdict({result.depends_on_end_of_input ? ScreeningOutcome::BlockAtEndOfInput
+                                               : ScreeningOutcome::Block,
+                bug_id});
+}
+
+// Input that may be harmless goes to the live service, once the execution filter is there.
+void ProtectedService::resume_screenings() {
+  const bool may_get_filter = !pending_checks_.empty() || (detector_ && detector_->is_analysing());
+  for (auto& [bug_id, send_verdict] : std::exchange(waiting_screenings_, {})) {
+    if (!catalog_.get_records().contains(bug_id) && may_get_filter) {
+      waiting_screenings_.emplace_back(bug_id, std::move(send_verdict));
+      continue;
+    }
+    catalog_.get_live_enforcement().call_when_current([&catalog = catalog_, bug_id = bug_id,
+                                                       send_verdict = std::move(send_verdict)] {
+      // A retry blocks the input if the bug has been confirmed meanwhile.
+      const bool can_forward = catalog.is_contained(bug_id) &&
+                               (catalog.is_observed() || catalog.find_coverage_gap(bug_id).empty());
+      send_verdict(
+          {can_forward ? ScreeningOutcome::EndedEarly : ScreeningOutcome::Inconclusive, bug_id});
+    });
+  }
 }
 
 void ProtectedService::submit_shadow_sample(ObservedSession session) {

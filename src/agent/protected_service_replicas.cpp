@@ -40,7 +40,8 @@ void ProtectedService::follow_replica_spec() {
                 &ProtectedService::replace_outdated_pool);
   }
   // A crash can restart the service with other files. Its analysis needs the old ones.
-  if (unexplained_crashes_.empty() || pool_spec_.settings != spec.settings || !can_verify())
+  if (unexplained_crashes_.empty() || pool_spec_.settings != spec.settings ||
+      !has_working_replicas())
     replace_outdated_pool();
 }
 

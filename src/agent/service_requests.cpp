@@ -47,7 +47,15 @@ Result<> handle_running_build_request(Agent& agent, const Json& request,
   service->call_when_abandoned(retry);
   return handle_sandbox_request(
       *service->get_pool(), request,
-      [retry, send_reply](Result<Json> reply) { send_reply(std::move(reply)); });
+      [&agent, retry, send_reply, name = service->get_config().name,
+       build_id = service->get_last_start()->build_id](Result<Json> reply) {
+        if (reply && reply->contains("passed")) {
+          agent.get_context().events.write_event(
+              "service_tested",
+              {{"service", name}, {"build_id", build_id.to_hex()}, {"error", reply->at("error")}});
+        }
+        send_reply(std::move(reply));
+      });
 }
 
 Result<> handle_sandbox_request(WorkerPool& pool, const Json& request,

@@ -29,12 +29,12 @@ Result<FileDescriptor> ServiceScreening::start_screener(const OpaqueReplicaSpec&
 }
 
 screening_wire::Setup ServiceScreening::make_setup() const {
-  const ExecutionFilterSet enabled = catalog_.get_execution_filters();
   const ExecutionFilterSet all = catalog_.get_execution_filters(/*includes_disabled=*/true);
   screening_wire::Setup setup;
   setup.set_execution_filters(encode_execution_filter_set(all));
   for (const auto& [bug_id, filter] : all.filters) {
-    if (!enabled.filters.contains(bug_id)) setup.add_disabled_bug_ids(Bytes(bug_id.as_bytes()));
+    if (!catalog_.may_block_input(catalog_.find_bug_id(bug_id)))
+      setup.add_disabled_bug_ids(Bytes(bug_id.as_bytes()));
   }
   return setup;
 }

@@ -67,7 +67,8 @@ std::string describe_version(const std::string& version) {
   return version.empty() ? "0.5.0 or older" : version;
 }
 
-Json describe_service(const ProtectedService& service, const GuardServiceStatus& guard) {
+Json describe_service(const Agent& agent, const ProtectedService& service,
+                      const GuardServiceStatus& guard) {
   const GuardServiceSettings& settings = service.get_config().guard;
   const WorkerPoolStatus pool = service.get_pool_status();
   const FilterCounts filters = service.get_catalog().get_counts();
@@ -91,13 +92,12 @@ Json describe_service(const ProtectedService& service, const GuardServiceStatus&
       {"gate_policy", to_string(settings.gate_policy)},
       {"gate_override_remaining_ms", get_remaining_ms(service.get_gate_override())},
       {"exempt_networks", Json::array()},
-      {"can_verify", service.can_verify()},
-      {"verification_error", pool.error},
       {"tracing_error", pool.tracing_error},
       {"filter_count", filters.get_enforced_count()},
       {"unsaved_filter_count", filters.unsaved_count},
       {"disabled_filter_count", filters.disabled_count},
       {"demoted_filter_count", filters.demoted_count},
+      {"contained_filter_count", filters.contained_count},
       {"retained_filter_ids", service.get_catalog().list_retained_filters()},
       {"covered_filter_count", filters.covered_count},
       {"execution_hit_count", service.get_catalog().get_live_enforcement().get_total_hit_count()},
@@ -111,6 +111,7 @@ Json describe_service(const ProtectedService& service, const GuardServiceStatus&
       {"detector", describe_detector(service.get_detector())},
       {"guard_version", describe_version(guard.version)},
       {"guard", describe_guard(guard)}};
+  description.update(describe_verdicts(agent, service));
   const DetectorHealth health = get_detector_health(service);
   description["replay_sample_count"] = health.sample_count;
   description["replay_fidelity"] = health.sample_count == 0
@@ -223,7 +224,7 @@ Json describe_host(const Agent& agent,
     guard_by_name[guard.name] = guard;
   Json services = Json::array();
   for (const auto& [name, service] : agent.get_services()) {
-    services.push_back(describe_service(*service, guard_by_name[name]));
+    services.push_back(describe_service(agent, *service, guard_by_name[name]));
     for (std::string& warning : list_service_warnings(agent, *service, guard_by_name[name]))
       status["warnings"].push_back(std::move(warning));
   }
@@ -290,7 +291,6 @@ std::vector<std::string> list_service_warnings(const Agent& agent, const Protect
       warnings.push_back(
           fmt::format("service={} {}: {}", service.get_config().name, condition, reason));
   };
-  const WorkerPoolStatus pool = service.get_pool_status();
   if (guard.version != TOCSIN_VERSION)
     add_warning("has a guard of another version, until tocsin-guard restarts",
                 describe_version(guard.version));
@@ -300,21 +300,20 @@ std::vector<std::string> list_service_warnings(const Agent& agent, const Protect
                 describe_version(start->monitor_version));
   }
   add_warning("is not running", service.get_stop_reason());
-  add_warning("CANNOT BE VERIFIED, so no alert protects it", pool.error);
+  add_warning("CANNOT BE VERIFIED, so no alert protects it",
+              find_verification_fault(agent, service));
+  add_warning("may be vulnerable, because an alert is unverifiable",
+              service.get_ledger().describe_state(fleet_wire::UNVERIFIABLE));
+  add_warning("may be vulnerable, because an alert has no verdict yet",
+              service.get_ledger().describe_state(fleet_wire::INCONCLUSIVE));
   add_warning("screens all input because a variant passed its filter",
               service.get_screening().get_bypass_description());
   add_warning("has a bug that no execution filter covers",
               service.get_catalog().describe_lasting_gap());
   add_warning("keeps a demoted filter because its check is inconclusive",
               service.get_reverifier().describe_stalled_check());
-  const DetectorHealth health = get_detector_health(service);
   add_warning("crashed without an alert",
               agent.get_incidents().get_unexplained_crash(service.get_config().name));
-  if (health.has_low_fidelity()) {
-    add_warning("has a low replay fidelity, so an exploit may give no alert",
-                fmt::format("{} of {} sampled sessions replay as they ran live",
-                            health.faithful_count, health.sample_count));
-  }
   add_warning("serves no client", find_service_listener_fault(service, guard));
   std::ranges::move(service.get_screening().list_warnings(guard), std::back_inserter(warnings));
   return warnings;

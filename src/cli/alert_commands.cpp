@@ -9,6 +9,7 @@ namespace tocsin {
 namespace {
 
 constexpr int kRefutedExitStatus = 3;
+constexpr int kUnverifiableExitStatus = 4;
 
 struct AlertOptions : AgentCommandOptions {
   std::string alert;  // A file or an ID prefix.
@@ -121,6 +122,7 @@ Result<> print_verdict(const AlertOptions& options, const Result<Json>& result) 
   }));
   const auto verdict = result->at("verdict").get<std::string>();
   if (verdict == to_string(Verdict::Refuted)) throw CLI::RuntimeError(kRefutedExitStatus);
+  if (verdict == to_string(Verdict::Unverifiable)) throw CLI::RuntimeError(kUnverifiableExitStatus);
   if (verdict != to_string(Verdict::Verified)) return make_error("the check was {}", verdict);
   return {};
 }
@@ -174,7 +176,8 @@ void add_alert_commands(CLI::App& program) {
       "command,--binary", verify.options.candidate_command,
       "A candidate program or library, or after -- a whole command; default: the running build");
   for (const auto& command : {submit, verify})
-    command.parser.footer("Exit status: 0 verified, 3 refuted, 1 inconclusive or error.");
+    command.parser.footer(
+        "Exit status: 0 verified, 3 refuted, 4 unverifiable, 1 inconclusive or error.");
   add_agent_command(group, "acknowledge",
                     "Stop reporting this host as reached, once it has been examined",
                     acknowledge_attacks);

@@ -18,11 +18,15 @@ void print_site_table(const nlohmann::json& fleet) {
                                     {"REACHED", "reached_count"},
                                     {"EXPOSED", "exposed_count"},
                                     {"DISABLED", "disabled_count"},
-                                    {"PATCHED", "patched_count"},
+                                    {"NOT REPRODUCED", "not_reproduced_count"},
                                     {"NO FILTER", "no_filter_count"},
                                     {"UNREACHABLE", "unreachable_count"}};
   for (const TextField& column :
-       std::vector<TextField>{{"UNSAVED", "unsaved_count"},
+       std::vector<TextField>{{"CONTAINED", "contained_count"},
+                              {"UNVERIFIABLE", "unverifiable_count"},
+                              {"INCONCLUSIVE", "inconclusive_count"},
+                              {"PATCHED", "patched_count"},
+                              {"UNSAVED", "unsaved_count"},
                               {"OBSERVING", "observing_count"},
                               {"CANNOT VERIFY", "cannot_verify_count"},
                               {"WARNING", "warning_count"},
@@ -59,6 +63,13 @@ Result<> show_fleet_status(const FleetOptions& options) {
         if (options.lists_hosts)
           print_list(options, fleet.at("hosts"),
                      {{"HOST", "host"}, {"SITE", "site"}, {"STATES", "states"}});
+        print_list(options, fleet.at("builds"),
+                   {{"BUILD", "build"},
+                    {"SERVICE", "service"},
+                    {"PACKAGE", "package"},
+                    {"STATE", "state"},
+                    {"HOSTS", "host_count"},
+                    {"REPLICA LACKS", "lacks"}});
         print_list(options, fleet.at("filters"),
                    {{"FILTER", "id"}, {"SERVICE", "service"}, {"HOSTS", "host_count"}});
         print_list(options, fleet.at("attackers"),

@@ -12,6 +12,20 @@ struct ServiceOptions : AgentCommandOptions {
   bool uses_recent_sessions = false;
 };
 
+struct DeclarationOptions : AgentCommandOptions {
+  std::string build_id;
+  bool is_withdrawal = false;
+};
+
+Result<> declare_patched(const DeclarationOptions& options) {
+  const nlohmann::json request{{"command", "service_declare"},
+                               {"build_id", options.build_id},
+                               {"patched", !options.is_withdrawal}};
+  return print_report(options, query_agent(options, request), [](const nlohmann::json& result) {
+    print_fields(result, {{"Unproven alerts", "alert_state"}, {"Package", "package_version"}});
+  });
+}
+
 Result<> list_services(const AgentCommandOptions& options) {
   TOCSIN_ASSIGN_OR_RETURN(status, query_agent(options, {{"command", "status"}}));
   return print_report(options, status.at("services"), [](const nlohmann::json& services) {
@@ -72,6 +86,16 @@ void add_service_commands(CLI::App& program) {
   CLI::App& group =
       add_command_group(program, "service", "Adopt, list, test and restart protected services");
   add_agent_command(group, "list", "List the protected services", list_services);
+  const auto declaration = add_agent_command(
+      group, "declare-patched",
+      "Declare that the running build fixes the bugs of its unproven alerts", declare_patched);
+  declaration.parser.add_option("name", declaration.options.service, "The service")->required();
+  declaration.parser
+      .add_option("--build", declaration.options.build_id,
+                  "The build's ID, or at least 8 digits of it")
+      ->required();
+  declaration.parser.add_flag("--undo", declaration.options.is_withdrawal,
+                              "Withdraw the declaration");
   const auto test = add_agent_command(
       group, "test", "Prove that a replica starts and answers the probe or a recent request",
       test_service);

@@ -47,6 +47,13 @@ void print_status(const nlohmann::json& status) {
                                      {"  Forwarded frames", "guard/frame_count"},
                                      {"  Screened frames", "guard/screened_frame_count"},
                                      {"  Blocked frames", "guard/blocked_count"}};
+    if (service.value("contained_filter_count", 0) > 0)
+      fields.push_back({"  Contained filters", "contained_filter_count"});
+    if (service.value("alert_state", "none") != "none") {
+      fields.insert(fields.end(), {{"  Unproven alerts", "alert_state"},
+                                   {"  Build", "build_id"},
+                                   {"  Package", "package_version"}});
+    }
     if (service.at("mode") == "observe") {
       fields.insert(fields.end(), {{"  Would have blocked", "guard/would_block_count"},
                                    {"  Would have screened", "guard/would_screen_count"},

@@ -42,7 +42,6 @@ constexpr std::size_t kAddressHintBytes = 6;
 
 constexpr std::array<Duration, 5> kRetryDelays = {200ms, 1s, 4s, 15s, 60s};
 constexpr std::size_t kMaxPendingRetryCount = 8;
-constexpr std::size_t kMaxReplyPollCount = 3;
 constexpr std::size_t kMaxDetachedJobCount = 2;
 
 struct Analysis {
@@ -52,7 +51,6 @@ struct Analysis {
   std::size_t event_count = 1;
   std::vector<Bytes> exec_signatures;
   std::size_t retry_count = 0;
-  bool is_reply_final = false;  // As in AnalysisRequest.
 };
 
 // Crashes for which no native run has shown a violation, while their most likely sessions are
@@ -172,7 +170,8 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
     }
     classify_session(JobKind::Shadow, DetectionSource::ShadowReplay, std::move(session),
                      [this](const SessionResult& result) {
-                       if (result.check.verdict == Verdict::Refuted)
+                       if (result.check.verdict == Verdict::Refuted ||
+                           result.check.verdict == Verdict::Unverifiable)
                          shadow_results_.push_back(result.is_faithful);
                        if (shadow_results_.size() > DetectorHealth::kFidelityWindowCount)
                          shadow_results_.pop_front();
@@ -188,7 +187,8 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
                           handler = std::move(handler)](SessionResult result) {
       if (result.check.verdict == Verdict::Verified && !pool_.is_known_bug(result.check.bug)) {
         raise_alert(result.check.bug, session, source);
-      } else if (result.check.verdict == Verdict::Verified && !session.is_truncated) {
+      } else if (result.check.verdict == Verdict::Verified && !result.check.is_contained() &&
+                 !session.is_truncated) {
         const std::vector<ReplayScript> forms = list_scripts_with_first_socket(session);
         if (handlers_.on_variant && result.script_index < forms.size())
           handlers_.on_variant(result.check.bug, forms[result.script_index],
@@ -222,49 +222,22 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
     pending_events_.program_names.insert(name);
   }
 
-  void raise_alert(const Bug& bug, const ObservedSession& session, DetectionSource source,
-                   bool has_reply_timed_out = false) {
+  void raise_alert(const Bug& bug, const ObservedSession& session, DetectionSource source) {
     if (std::ranges::count(bugs_in_analysis_, bug) > 0) return;
     bugs_in_analysis_.push_back(bug);
     run_analysis({.candidates = list_candidates(std::make_shared<ObservedSession>(session)),
                   .source = source,
-                  .traces_harmless_runs = true,
-                  .is_reply_final = session.is_closed || has_reply_timed_out},
-                 [this, bug](const Analysis& analysis, const AnalysisResult& result) {
+                  .traces_harmless_runs = true},
+                 [this, bug](const Analysis&, const AnalysisResult&) {
                    std::erase(bugs_in_analysis_, bug);
-                   const ObservedSession& analysed = *analysis.candidates.front().session;
-                   if (!result.finding && !result.unconfirmed_indices.empty() &&
-                       !analysed.is_answered && !analysis.is_reply_final)
-                     await_live_reply(bug, analysed.session_id, analysis.source, 0);
                  });
-  }
-
-  // Repeats an analysis that has preceded the reply, which shows whether a helper has refused.
-  void await_live_reply(const Bug& bug, std::uint64_t session_id, DetectionSource source,
-                        std::size_t poll_count) {
-    if (retry_timers_.size() >= kMaxPendingRetryCount) return;
-    const auto handle_sessions = [=, this](const std::vector<ObservedSession>& sessions) {
-      const auto session = std::ranges::find(sessions, session_id, &ObservedSession::session_id);
-      if (session == sessions.end() || session->messages.empty() || pool_.is_known_bug(bug)) return;
-      const bool has_timed_out = poll_count + 1 == kMaxReplyPollCount;
-      if (session->is_answered || session->is_closed || has_timed_out)
-        return raise_alert(bug, *session, source, has_timed_out);
-      await_live_reply(bug, session_id, source, poll_count + 1);
-    };
-    const auto timer = retry_timers_.emplace(retry_timers_.end(), timer_.get_executor(),
-                                             kRetryDelays.at(poll_count));
-    timer->async_wait(bind_weakly([this, timer, handle_sessions](std::error_code) {
-      retry_timers_.erase(timer);
-      handlers_.get_recent_sessions(bind_weakly(handle_sessions));
-    }));
   }
 
   void run_analysis(Analysis analysis, AnalysisHandler handler) {
     AnalysisRequest request{.event_count = analysis.event_count,
                             .exec_signatures = analysis.exec_signatures,
                             .traces_harmless_runs = analysis.traces_harmless_runs,
-                            .follows_crash = analysis.source == DetectionSource::CrashMonitor,
-                            .is_reply_final = analysis.is_reply_final};
+                            .follows_crash = analysis.source == DetectionSource::CrashMonitor};
     if (analysis.source != DetectionSource::Screening)
       request.executed_programs = executed_programs_.get_names(get_current_time());
     for (const Candidate& candidate : analysis.candidates) {
@@ -325,7 +298,8 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
     if (!result.finding || is_stopped_) return;
     ++counters_.detection_count;
     const Candidate& candidate = analysis.candidates[result.finding->candidate_index];
-    const bool is_attributed = attribute_violation(result.finding->bug, candidate, analysis.source);
+    const bool is_attributed = !result.finding->gap &&
+                               attribute_violation(result.finding->bug, candidate, analysis.source);
     handlers_.on_detection(
         {std::move(*result.finding), analysis.source, candidate.session->client, is_attributed});
   }

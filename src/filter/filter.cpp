@@ -109,6 +109,8 @@ Bytes encode_filter(const Filter& filter) {
   message.set_write_location(make_printable(filter.write_location));
   message.set_execution_filter(encode_execution_filter(filter.execution));
   message.set_depends_on_end_of_input(filter.depends_on_end_of_input);
+  message.set_reachability(static_cast<std::uint32_t>(filter.reachability));
+  message.set_substitute(make_printable(filter.substitute));
   if (const auto& specific = filter.specific) {
     message.mutable_message_lengths()->Assign(specific->message_lengths.begin(),
                                               specific->message_lengths.end());
@@ -135,6 +137,10 @@ Result<Filter> decode_filter(ByteView encoding) {
   Filter filter{static_cast<ViolationType>(message.violation_type()), message.code_location(),
                 message.write_location()};
   filter.depends_on_end_of_input = message.depends_on_end_of_input();
+  if (message.reachability() > static_cast<std::uint32_t>(Reachability::Refuted))
+    return make_error("filter has unknown reachability={}", message.reachability());
+  filter.reachability = static_cast<Reachability>(message.reachability());
+  filter.substitute = make_printable(message.substitute());
   for (const std::string& location : {filter.code_location, filter.write_location}) {
     if (location != make_printable(location)) {
       return make_error("filter location=\"{}\" is not at most {} bytes of printable ASCII",

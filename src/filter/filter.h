@@ -15,6 +15,14 @@ namespace tocsin {
 inline constexpr std::size_t kMaxEncodedFilterBytes = std::size_t{3} << 19;
 inline constexpr std::size_t kMaxFilterTextBytes = 512;
 
+// Whether clients can reach a proven bug. The values are stored.
+enum class Reachability : std::uint8_t {
+  Untested,   // The filter is from version 0.5.0 or earlier, and acts like Confirmed.
+  Confirmed,  // The proof needed no substitute, or the live service has shown the bug.
+  Contained,  // Only the execution filter acts. No input is blocked or screened for this bug.
+  Refuted,    // It was Untested, and its alert has been refuted since.
+};
+
 // What one host derived from one verified alert. While a service has any filter, input that
 // matches a specific filter is blocked, and all other input is screened.
 struct Filter {
@@ -28,6 +36,8 @@ struct Filter {
   ExecutionFilter execution;
   // The violation follows the end of the stream, so screening ends the stream after each frame.
   bool depends_on_end_of_input = false;
+  Reachability reachability = Reachability::Untested;
+  std::string substitute{};  // For Contained: what the proof depends on. Printable ASCII.
 };
 
 // The fallback for a binary that cannot be traced: blocks exactly `session`.

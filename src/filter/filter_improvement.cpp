@@ -55,7 +55,16 @@ std::optional<Filter> improve_filter(const Filter& current, const Filter& candid
   const bool has_better_input_filter = is_better_input_filter(candidate, current);
   Filter improved = has_better_input_filter ? candidate : current;
   improved.execution = combine_execution_filters(current.execution, candidate.execution);
-  if (!has_better_input_filter && improved.execution == current.execution) return std::nullopt;
+  // A filter of an earlier version keeps blocking unless an execution filter can take over.
+  const bool adopts_reachability =
+      candidate.reachability == Reachability::Confirmed ||
+      (candidate.reachability == Reachability::Contained &&
+       current.reachability == Reachability::Untested && improved.execution.covers_bug);
+  improved.reachability = (adopts_reachability ? candidate : current).reachability;
+  improved.substitute = (adopts_reachability ? candidate : current).substitute;
+  if (!has_better_input_filter && improved.execution == current.execution &&
+      improved.reachability == current.reachability)
+    return std::nullopt;
   return improved;
 }
 

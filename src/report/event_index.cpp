@@ -1,5 +1,7 @@
 #include "report/event_index.h"
 
+#include <algorithm>
+
 #include "common/endpoint.h"
 #include "report/outbreak.h"
 
@@ -33,6 +35,9 @@ void update_filter_state(std::string_view name, const Json& event, std::int64_t 
                          HostEvidence& host) {
   const bool is_installed = name == "filter_saved" || name == "filter_restored";
   if (is_installed) host.is_enabled.update_value({!event.value("disabled", false), time_ns});
+  if (is_installed) host.is_contained.update_value({event.value("contained", false), time_ns});
+  if (name == "filter_contained" || name == "filter_confirmed")
+    host.is_contained.update_value({name == "filter_contained", time_ns});
   if (name == "filter_enabled" || name == "filter_disabled")
     host.is_enabled.update_value({name == "filter_enabled", time_ns});
   if (is_installed || name == "filter_retired")
@@ -61,16 +66,34 @@ void add_exploit(const Json& event, std::int64_t time_ns, EventIndex& index, Bug
   add_source(event.at("client"), {count, time_ns}, index, bug);
 }
 
+void add_unproven_alert(const Json& event, std::int64_t time_ns, EventIndex& index,
+                        ServiceEvidence& service) {
+  constexpr std::size_t kMaxAlertCount = 16;
+  const auto* const state =
+      std::ranges::find(kUnprovenStates, event.at("state").get<std::string>());
+  if (state == kUnprovenStates.end()) return;
+  auto& states = service.unproven_states;
+  const std::string prefix =
+      event.at("alert_id").get<std::string>().substr(0, kAlertIdPrefixLength);
+  (states.size() == kMaxAlertCount ? states[prefix] : get_entry(index, states, prefix))
+      .update_value({static_cast<std::size_t>(state - kUnprovenStates.begin()), time_ns});
+  if (states.size() > kMaxAlertCount)
+    states.erase(std::ranges::min_element(states, {},
+                                          [](const auto& entry) { return entry.second.time_ns; }));
+}
+
 void add_event(const Json& event, EventIndex& index) {
   const std::string name = event.at("event");
   const std::string host_name = event.at("host");
   const std::string service = event.value("service", "");
   const std::int64_t host_time_ns = get_natural_number(event.at("time_unix_ns"));
-  auto& modes = get_entry(index, index.service_modes_by_host, host_name);
+  auto& modes = get_entry(index, index.services_by_host, host_name);
   if (service.empty()) return;
-  LatestValue<bool>& is_observing = get_entry(index, modes, service);
+  ServiceEvidence& evidence = get_entry(index, modes, service);
+  if (name == "alert_unproven") return add_unproven_alert(event, host_time_ns, index, evidence);
   if (event.contains("mode"))
-    is_observing.update_value({event["mode"].get<std::string>() == "observe", host_time_ns});
+    evidence.is_observing.update_value(
+        {event["mode"].get<std::string>() == "observe", host_time_ns});
   if (!event.contains("filter_id")) return;
 
   const std::int64_t time_ns = host_time_ns < kMinPlausibleTimeNs ? kUnknownTimeNs : host_time_ns;
@@ -116,7 +139,7 @@ Result<> EventIndex::add_log(std::string_view content) {
     }
     if (estimated_bytes > kMaxIndexBytes) {
       return make_error("the events of host_count={} and filter_count={} exceed max_index_bytes={}",
-                        service_modes_by_host.size(), bugs_by_filter_id.size(), kMaxIndexBytes);
+                        services_by_host.size(), bugs_by_filter_id.size(), kMaxIndexBytes);
     }
   }
   return {};

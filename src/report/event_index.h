@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <limits>
 #include <map>
@@ -43,6 +44,7 @@ struct HostEvidence {
   // These are independent, because a directive also disables and enables retired filters.
   LatestValue<bool> is_enabled;
   LatestValue<bool> is_retired;
+  LatestValue<bool> is_contained;
 };
 
 struct BugEvidence {
@@ -56,12 +58,25 @@ struct BugEvidence {
   std::uint64_t blocked_count = 0;
 };
 
+// In order of increasing urgency.
+inline constexpr std::array<std::string_view, 4> kUnprovenStates = {
+    "none", "patched", "not_reproduced", "unverifiable"};
+inline constexpr std::size_t kAlertIdPrefixLength = 16;
+
+// What one host logged about one service.
+struct ServiceEvidence {
+  LatestValue<bool> is_observing;
+  // Indexes into kUnprovenStates, by alert ID prefix. Forgeries are many, so only the latest are
+  // kept.
+  std::map<std::string, LatestValue<std::size_t>> unproven_states;
+};
+
 // A summary of hosts' event logs (docs/monitoring.md). Its size follows the number of hosts, bugs,
 // alerts and client addresses, not the number of events. No I/O.
 struct EventIndex {
   std::map<std::string, BugEvidence> bugs_by_filter_id;
-  // Has every host that logged an event, and whether each of its services is in observe mode.
-  std::map<std::string, std::map<std::string, LatestValue<bool>>> service_modes_by_host;
+  // Has every host that logged an event.
+  std::map<std::string, std::map<std::string, ServiceEvidence>> services_by_host;
   std::set<std::string> hosts_with_unset_clock;
   std::uint64_t invalid_line_count = 0;
   std::size_t estimated_bytes = 0;

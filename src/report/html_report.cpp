@@ -175,7 +175,8 @@ std::string render_affected_hosts(const Json& outbreak) {
   std::vector<TableRow> rows;
   std::uint64_t host_count = 0;
   for (const HostState& state : list_host_states(outbreak)) {
-    if (state.name != "infected" && state.name != "unprotected" && state.name != "unknown")
+    if (state.name != "infected" && state.name != "unprotected" && state.name != "unverifiable" &&
+        state.name != "unknown")
       continue;
     for (const Json& site : outbreak.at("sites")) host_count += get_state_count(site, state);
     for (const Json& host : outbreak.at("hosts")) {

@@ -46,6 +46,7 @@ void merge_evidence(const BugEvidence& other, BugEvidence& bug) {
     host.saves.add_occurrences(evidence.saves);
     host.is_enabled.update_value(evidence.is_enabled);
     host.is_retired.update_value(evidence.is_retired);
+    host.is_contained.update_value(evidence.is_contained);
   }
   bug.events.add_occurrences(other.events);
   bug.blocked_count += other.blocked_count;
@@ -75,15 +76,32 @@ Json encode_elapsed_ms(const BugEvidence& bug, const Occurrences& occurrences) {
   return static_cast<double>(occurrences.first_time_ns - bug.events.first_time_ns) / 1e6;
 }
 
-std::string_view classify_host(const EventIndex& index, const std::string& service,
+// Returns the most urgent state that the host has logged for an alert of the bug.
+std::string_view find_unproven_state(const BugEvidence& bug, const ServiceEvidence& service) {
+  std::size_t state_index = 0;
+  for (const auto& [prefix, state] : service.unproven_states) {
+    const auto proof = bug.proofs_by_alert_id.lower_bound(prefix);
+    if (prefix.size() == kAlertIdPrefixLength && proof != bug.proofs_by_alert_id.end() &&
+        proof->first.starts_with(prefix))
+      state_index = std::max(state_index, state.value);
+  }
+  return kUnprovenStates.at(state_index);
+}
+
+std::string_view classify_host(const EventIndex& index, const BugEvidence& bug,
                                const std::string& host_name, const HostEvidence& evidence) {
-  const auto modes = index.service_modes_by_host.find(host_name);
-  if (modes == index.service_modes_by_host.end()) return "unknown";
+  const auto services = index.services_by_host.find(host_name);
+  if (services == index.services_by_host.end()) return "unknown";
   if (evidence.exploits.count > 0) return "infected";
-  const auto is_observing = modes->second.find(service);
-  if (is_observing == modes->second.end() || evidence.is_retired.value) return "patched";
-  if (is_observing->second.value) return "observing";
-  return evidence.is_enabled.value ? "protected" : "unprotected";
+  const auto service = services->second.find(bug.service);
+  if (service == services->second.end()) return "no_service";
+  if (evidence.is_retired.value || evidence.saves.count == 0) {
+    if (const auto state = find_unproven_state(bug, service->second); state != "none") return state;
+    if (evidence.is_retired.value) return "not_reproduced";
+  }
+  if (service->second.is_observing.value) return "observing";
+  if (!evidence.is_enabled.value) return "unprotected";
+  return evidence.is_contained.value ? "contained" : "protected";
 }
 
 // Returns the roster's hosts and then the others that logged an event. Fills site_names.
@@ -92,13 +110,13 @@ std::vector<IncidentHost> list_hosts(const EventIndex& index, const BugEvidence&
                                      std::vector<std::string>& site_names) {
   std::map<std::string, std::size_t> site_indexes;
   std::vector<IncidentHost> hosts;
-  hosts.reserve(roster_hosts.size() + index.service_modes_by_host.size());
+  hosts.reserve(roster_hosts.size() + index.services_by_host.size());
   const auto add_host = [&](const RosterHost& host) {
     const auto [site, is_new] = site_indexes.try_emplace(host.site, site_names.size());
     if (is_new) site_names.push_back(host.site);
     const auto entry = bug.hosts_by_name.find(host.name);
     const HostEvidence evidence = entry == bug.hosts_by_name.end() ? HostEvidence{} : entry->second;
-    const std::string_view state = classify_host(index, bug.service, host.name, evidence);
+    const std::string_view state = classify_host(index, bug, host.name, evidence);
     hosts.push_back({host.name, host.address.address, site->second, state,
                      state == "protected" ? encode_elapsed_ms(bug, evidence.saves) : Json(),
                      encode_elapsed_ms(bug, evidence.exploits)});
@@ -109,7 +127,7 @@ std::vector<IncidentHost> list_hosts(const EventIndex& index, const BugEvidence&
     listed_names.insert(host.name);
   }
   const std::string site = hosts.empty() ? "(all hosts)" : "(not in the roster)";
-  for (const auto& [name, modes] : index.service_modes_by_host) {
+  for (const auto& [name, modes] : index.services_by_host) {
     if (!listed_names.contains(name)) add_host({.name = name, .site = site});
   }
   return hosts;
@@ -239,7 +257,7 @@ Result<Incident> describe_incident(EventIndex index, const std::vector<RosterHos
   BugEntry* selected = select_bug(index, alert_id);
   if (selected == nullptr) {
     return make_error("the logs of host_count={} mention no alert{} (invalid_line_count={})",
-                      index.service_modes_by_host.size(), alert ? " with id=" + alert_id : "",
+                      index.services_by_host.size(), alert ? " with id=" + alert_id : "",
                       index.invalid_line_count);
   }
   BugEvidence& bug = selected->second;
@@ -253,7 +271,7 @@ Result<Incident> describe_incident(EventIndex index, const std::vector<RosterHos
       {{"incident",
         {{"version", 1},
          {"first_seen", format_unix_time(bug.events.first_time_ns)},
-         {"logged_host_count", index.service_modes_by_host.size()},
+         {"logged_host_count", index.services_by_host.size()},
          {"blocked_count", bug.blocked_count}}},
        {"warnings", list_warnings(index)},
        {"alert",

@@ -15,7 +15,11 @@ std::vector<HostState> list_host_states(const Json& outbreak) {
           {"unprotected", is_drill ? "Unprotected" : "No active filter", "#e8a020"},
           {"observing", "Observing", "#7fb8e0"},
           {"hostile", "Hostile", "#6b4a8f"},
-          {"patched", is_drill ? "Patched" : "Patched or no service", "#8d99a6"},
+          {"contained", "Contained", "#8fc79b"},
+          {"unverifiable", "Unverifiable", "#b5651d"},
+          {"not_reproduced", "Not reproduced", "#c9bf86"},
+          {"patched", is_drill ? "Patched" : "Declared patched", "#8d99a6"},
+          {"no_service", "No service", "#b4bcc6"},
           {"unknown", "No log", "#d3d9df"}};
 }
 

@@ -23,8 +23,7 @@ struct ReplayConditions {
   // bit also covers the later programs.
   std::uint8_t helper_failure_mask = 0;
   Bytes helper_output;  // What each skipped program that succeeds writes to its standard output.
-  // On Linux: the exec call of a skipped program with this file name fails with ENOENT.
-  std::string absent_program_name;
+  bool lacks_helpers = false;  // On Linux: the exec call of each skipped program fails with ENOENT.
   // If set, no program is skipped: a selected program of the system runs, and any other ends the
   // replay. See ReplayOutcome::has_unknown_helper_result and ReplayBackend::select_helpers.
   HelperSelector helper_selector;
@@ -38,9 +37,7 @@ struct ReplayConditions {
   bool is_client_remote = false;
   // A task that has changed from root to another user cannot open files that this user cannot.
   bool enforces_private_files = false;
-  bool records_stub_requests = false;  // Sets ReplayOutcome::stub_requests.
-  // While stubs record, they close a connection whose request contains one of these, in any case.
-  std::vector<Bytes> refused_stub_words;
+  bool fails_stubs = false;  // Back-end stubs close each connection instead of answering.
 };
 
 [[nodiscard]] inline bool contains_ignoring_case(ByteView text, ByteView word) {

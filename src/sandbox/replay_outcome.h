@@ -31,14 +31,10 @@ struct ObservedExec {
   std::string code_location;  // The return address in the first caller outside libc.
   CallFrames call_stack;
   // These are set by replays on Linux.
-  std::string base_directory{};    // What a relative `path` starts from.
-  bool is_skipped = false;         // See ReplayConditions::helper_failure_mask.
-  bool has_emulated_user = false;  // The caller believes that it has changed from root.
-  // For a skipped call: its environment, or a hash of it if the replay's are too large in total,
-  // and whether it could read client data from its standard input or from a file that an argument
-  // names.
-  std::vector<std::string> environment{};
-  bool has_input_stream = false;
+  std::string base_directory{};      // What a relative `path` starts from.
+  bool is_skipped = false;           // See ReplayConditions::helper_failure_mask.
+  bool has_emulated_user = false;    // The caller believes that it has changed from root.
+  bool has_captured_output = false;  // For a skipped call: the service can read its output.
 };
 
 enum class ReplayEnd : std::uint8_t {
@@ -70,7 +66,7 @@ struct ReplayOutcome {
   // In order, at most 4096. An exec does not end the replay. Unless the operator listed the
   // program, it does not run and the calling process exits; see ReplayConditions.
   std::vector<ObservedExec> exec_calls;
-  Bytes stub_requests;                   // The first 64 KiB that the back-end stubs received.
+  std::string used_stub;  // The endpoint of the first back-end stub that the service used.
   bool has_sent_end_of_input = false;    // The replay got as far as the half-close.
   bool has_leading_ipv6_socket = false;  // On Linux, as in PrivatePort.
   // For Completed: a task sleeps beyond the timeout, and may commit a violation afterwards.

@@ -2,8 +2,10 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace tocsin {
 
@@ -24,6 +26,17 @@ struct ReplicaGap {
 
   bool operator==(const ReplicaGap&) const = default;
 };
+
+// What a replay has asked for in vain. A replica's owner cannot see the host's files, so the agent
+// examines the paths.
+struct ReplayAudit {
+  std::optional<ReplicaGap> gap;           // The first that is certain.
+  std::vector<std::string> unknown_paths;  // Each is a gap if the host has it.
+  std::vector<std::string> library_paths;  // See select_libraries.
+};
+
+// Returns the first path that this host has, or that the caller may not examine.
+[[nodiscard]] std::optional<ReplicaGap> find_host_file(const std::vector<std::string>& paths);
 
 [[nodiscard]] std::string_view to_string(ResourceKind kind);
 // Returns a clause such as `the replica lacks file="/srv/passwords"`, in printable ASCII.

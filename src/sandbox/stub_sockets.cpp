@@ -1,10 +1,8 @@
 #include "sandbox/stub_sockets.h"
 
-#include <functional>
 #include <utility>
 
 #include "platform/available_data.h"
-#include "sandbox/replay_conditions.h"
 
 namespace tocsin {
 
@@ -25,11 +23,10 @@ void StubSockets::serve_connection(StubSocket& connection) {
   if (connection.unsent.empty()) {
     const AvailableData request = receive_available(connection.socket.get(), Protocol::Tcp);
     if (request.data.empty() && request.is_end_of_stream) return connection.socket.reset();
-    recorded_requests_.append(request.data, 0, kMaxRecordedBytes - recorded_requests_.size());
-    if (std::ranges::any_of(refused_words_,
-                            std::bind_front(contains_ignoring_case, ByteView(request.data))))
-      return connection.socket.reset();
-    if (!request.data.empty()) connection.unsent = connection.stub->reply;
+    if (request.data.empty()) return;
+    if (used_stub_ == nullptr) used_stub_ = connection.stub;
+    if (is_failing_) return connection.socket.reset();
+    connection.unsent = connection.stub->reply;
   }
   const auto sent_bytes = send_available(connection.socket.get(), connection.unsent);
   if (!sent_bytes) return connection.socket.reset();
@@ -40,19 +37,22 @@ void StubSockets::serve_sockets() {
   for (const StubSocket& listener : listeners_) {
     FileDescriptor socket = accept_pending_connection(listener.socket.get());
     if (!socket.is_valid()) continue;
+    if (used_stub_ == nullptr) used_stub_ = listener.stub;
+    if (is_failing_) continue;
     connections_.push_back({std::move(socket), listener.stub, listener.stub->greeting});
   }
   for (StubSocket& connection : connections_) serve_connection(connection);
   std::erase_if(connections_, [](const StubSocket& entry) { return !entry.socket.is_valid(); });
 }
 
-Bytes StubSockets::restart_recording(std::vector<Bytes> refused_words) {
-  refused_words_ = std::move(refused_words);
-  return std::exchange(recorded_requests_, {});
+std::string StubSockets::restart_recording(bool is_failing) {
+  is_failing_ = is_failing;
+  const BackendStub* const stub = std::exchange(used_stub_, nullptr);
+  return stub == nullptr ? "" : to_string(stub->endpoint);
 }
 
 void StubSockets::close_connections() {
-  refused_words_.clear();
+  is_failing_ = false;
   connections_.clear();
   for (const StubSocket& listener : listeners_) {
     while (accept_pending_connection(listener.socket.get()).is_valid()) {

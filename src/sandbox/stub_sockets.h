@@ -11,8 +11,6 @@ namespace tocsin {
 // read while a reply to it is unsent.
 class StubSockets {
  public:
-  static constexpr std::size_t kMaxRecordedBytes = std::size_t{64} << 10;
-
   struct PollInterest {
     int socket;
     bool is_output;
@@ -26,9 +24,9 @@ class StubSockets {
 
   // Also closes connections that have not been accepted yet.
   void close_connections();
-  // Returns what the stubs have received since the last call. Until the next one, a request that
-  // contains one of refused_words closes its connection.
-  [[nodiscard]] Bytes restart_recording(std::vector<Bytes> refused_words);
+  // Returns the endpoint of the first stub that was used since the last call, or an empty string.
+  // With is_failing, each use closes its connection until the next call.
+  [[nodiscard]] std::string restart_recording(bool is_failing);
 
  private:
   struct StubSocket {
@@ -41,8 +39,8 @@ class StubSockets {
 
   std::vector<StubSocket> listeners_;
   std::vector<StubSocket> connections_;
-  Bytes recorded_requests_;
-  std::vector<Bytes> refused_words_;
+  const BackendStub* used_stub_ = nullptr;
+  bool is_failing_ = false;
 };
 
 }  // namespace tocsin

@@ -1,11 +1,12 @@
 # The agent links only verifier_core. Only replica_backend needs the sandbox and the tracer.
 tocsin_add_library(verifier_core
   SOURCES challenge_solver.cpp encoding_models.cpp session_input.cpp verdict.cpp
-  DEPENDS tocsin_call_policy tocsin_filter)
+    ${TOCSIN_OS}/package_version.cpp
+  DEPENDS tocsin_call_policy tocsin_filter tocsin_sandbox)
 tocsin_add_library(verifier
   SOURCES bug_identity.cpp candidate_violation.cpp challenge_plan.cpp challenger.cpp input_filter.cpp
     masked_bytes.cpp minimiser.cpp
-    proof_assumptions.cpp redaction.cpp
+    substitute_dependency.cpp redaction.cpp
     path_evaluator.cpp prover.cpp divergence.cpp replayer.cpp traced_model.cpp verifier.cpp
   DEPENDS tocsin_verifier_core tocsin_alert tocsin_binding tocsin_derivation tocsin_platform)
 tocsin_add_library(replica_backend SOURCES ${TOCSIN_OS}/replica_backend.cpp

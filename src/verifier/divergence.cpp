@@ -5,13 +5,6 @@
 #include "binding/reply_comparison.h"
 
 namespace tocsin {
-namespace {
-
-ByteView get_last_reply(const ReplayOutcome& outcome) {
-  return outcome.replies.empty() ? ByteView() : ByteView(outcome.replies.back());
-}
-
-}  // namespace
 
 std::optional<std::string> describe_divergence(const ReplayScript& script,
                                                const ReplayOutcome& outcome) {
@@ -53,25 +46,6 @@ bool has_other_last_reply(const ReplayScript& script, const ReplayOutcome& outco
   return !recorded.empty() && !recorded.back().empty() &&
          (outcome.replies.size() < recorded.size() ||
           !binding::have_same_shape(recorded.back(), outcome.replies[recorded.size() - 1]));
-}
-
-bool may_be_refusal(ByteView live_reply, const ReplayOutcome& success,
-                    const ReplayOutcome& failure) {
-  const ByteView acceptance = get_last_reply(success);
-  const ByteView refusal = get_last_reply(failure);
-  if (live_reply.empty()) return !acceptance.empty() && acceptance != refusal;
-  if (live_reply == acceptance) return false;
-  return live_reply == refusal || (binding::have_same_shape(live_reply, refusal) &&
-                                   !binding::have_same_shape(live_reply, acceptance));
-}
-
-bool lacks_refusal(ByteView live_reply, const ReplayOutcome& success,
-                   const ReplayOutcome& failure) {
-  const ByteView acceptance = get_last_reply(success);
-  const ByteView refusal = get_last_reply(failure);
-  return !refusal.empty() && refusal != acceptance &&
-         success.sent_message_count == failure.sent_message_count &&
-         (live_reply.empty() || live_reply == acceptance);
 }
 
 }  // namespace tocsin

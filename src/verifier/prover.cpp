@@ -5,7 +5,7 @@
 
 #include "verifier/challenger.h"
 #include "verifier/encoding_models.h"
-#include "verifier/proof_assumptions.h"
+#include "verifier/substitute_dependency.h"
 
 namespace tocsin {
 namespace {
@@ -29,12 +29,6 @@ void make_thorough(SlotWatch& watch) {
 
 bool is_hijack(const ReplayOutcome& outcome) {
   return outcome.end == ReplayEnd::BadControlTransfer || outcome.end == ReplayEnd::Trap;
-}
-
-// The first of several names is a shell or a wrapper.
-std::string describe_program(const ObservedExec& call) {
-  const std::vector<SourceText> names = find_program_names(call.path, call.arguments);
-  return names.size() > 1 ? names[1].text : call.path;
 }
 
 class Prover {
@@ -88,18 +82,16 @@ class Prover {
     Bug bug = identify_bug(use, violation, outcome.write, known_bugs_, replayer_.get_backend());
     const bool has_ended_at_violation =
         outcome.signal_number != 0 && use.type != ViolationType::FunctionArgument;
-    std::vector<std::string> skipped_programs;
-    for (const ObservedExec& call :
-         std::span(outcome.exec_calls)
-             .first(program ? program->call_index : outcome.exec_calls.size())) {
-      if (call.is_skipped) skipped_programs.push_back(describe_program(call));
-    }
+    std::vector<ObservedExec> skipped_calls;
+    std::ranges::copy_if(std::span(outcome.exec_calls)
+                             .first(program ? program->call_index : outcome.exec_calls.size()),
+                         std::back_inserter(skipped_calls), &ObservedExec::is_skipped);
     return {.bug = std::move(bug),
             .violation = std::move(violation),
             .depends_on_end_of_input = has_ended_at_violation && outcome.has_sent_end_of_input,
             .filter_slot = outcome.filter_slot,
             .program = program,
-            .skipped_programs = std::move(skipped_programs)};
+            .skipped_calls = std::move(skipped_calls)};
   }
 
   // Returns the outcome of the first watch that finds a write.
@@ -269,15 +261,8 @@ Result<std::optional<Proof>> prove_violation(Replayer& replayer, Observation& ob
                                              const ProofRequest& request,
                                              const KnownBugs& known_bugs) {
   TOCSIN_ASSIGN_OR_RETURN(proof, Prover(replayer, observation, request, known_bugs).find_proof());
-  // A client could otherwise take a variant of a proven bug past screening with any helper call.
-  if (!proof || (!request.claim.type && known_bugs.contains(proof->bug))) return proof;
-  // A receiver cannot ask the origin's back end. Its checks stop only a real overflow or injection.
-  const bool accepts_stub_answers = request.is_confirmed_live || request.claim.type;
-  TOCSIN_ASSIGN_OR_RETURN(
-      assumption, find_proof_assumption(replayer, observation, *proof, accepts_stub_answers));
-  observation.assumption = std::move(assumption);
-  if (observation.assumption) return std::nullopt;
-  return proof;
+  if (!proof || (request.trusts_known_bugs && known_bugs.contains(proof->bug))) return proof;
+  return test_substitutes(replayer, observation, std::move(*proof), request.is_confirmed_live);
 }
 
 bool has_claimed_argument(const Observation& observation, InputRange range) {
@@ -323,15 +308,10 @@ Result<std::optional<Proof>> prove_with_real_helpers(Replayer& replayer, const R
                                                                       const Bytes& input) {
     return find_native_candidates({.exec_calls = {call}}, input, policy).empty();
   };
-  // A patched build passes the program's name as an ordinary argument.
-  const auto is_ordinary_argument = [&](std::optional<ViolationType> type, InputRange range) {
-    return type == ViolationType::FunctionArgument && observation.candidates.empty() &&
-           has_claimed_argument(observation, range);
-  };
-  if (is_ordinary_argument(request.claim.type, request.claim.range) ||
-      std::ranges::none_of(observation.outcome.exec_calls, &ObservedExec::is_skipped) ||
+  if (std::ranges::none_of(observation.outcome.exec_calls, &ObservedExec::is_skipped) ||
       !replayer.select_helpers(is_service_call))
     return std::nullopt;
+  bool is_faithful = false;
   const auto find_proof = [&]() -> OptionalProof {
     TOCSIN_ASSIGN_OR_RETURN(other, replayer.observe_script(script, /*inspects_heap=*/true));
     other.has_restored_secrets = observation.has_restored_secrets;
@@ -339,14 +319,12 @@ Result<std::optional<Proof>> prove_with_real_helpers(Replayer& replayer, const R
         proof, prove_violation(replayer, other,
                                {request.claim, TracingPolicy::Never, request.is_confirmed_live},
                                known_bugs));
-    // An origin raises no alert that receivers would refute.
-    if (!proof || (!request.claim.type && is_ordinary_argument(proof->bug.type, proof->range)))
-      return std::nullopt;
-    observation = std::move(other);
+    is_faithful = proof || !other.outcome.has_unknown_helper_result;
+    if (is_faithful) observation = std::move(other);
     return proof;
   };
   OptionalProof proof = find_proof();
-  if (!proof || !*proof) replayer.select_helpers({});
+  if (!is_faithful) replayer.select_helpers({});
   return proof;
 }
 

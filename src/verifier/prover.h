@@ -30,18 +30,20 @@ struct Proof {
   bool is_traced = false;
   ReplayScript challenge;
   std::optional<SlotWatch> filter_slot;  // For complete_violation.
-  // These tell find_proof_assumption how to repeat the violation.
+  // These tell test_substitutes how to repeat the violation.
   std::optional<SlotWatch> watch{};  // Set if only a watch shows it.
   std::optional<ChosenProgram> program{};
-  std::vector<std::string> skipped_programs{};  // Those that precede it.
+  std::vector<ObservedExec> skipped_calls{};  // Those that precede it.
+  std::optional<ReplicaGap> gap{};            // The substitute that the proof depends on.
 };
 
 struct ProofRequest {
   Claim claim;
   TracingPolicy tracing = TracingPolicy::WhenUndecided;
-  // The live service has committed a violation on this input, so its back ends have accepted it.
-  // Screening must assume so, because asking them would run the exploit.
+  // The live service has committed a violation on this input, so no substitute is needed for it.
   bool is_confirmed_live = false;
+  // The caller knows whether clients can reach each known bug, so their proofs need no such test.
+  bool trusts_known_bugs = false;
 };
 
 // Proves that the observed input commits a violation. A trace only proposes what to challenge or
@@ -65,8 +67,8 @@ struct ProofRequest {
                                                                  const KnownBugs& known_bugs);
 
 // For input that has no proof while its helpers are skipped: proves a violation that needs their
-// real status or output. After a proof, `observation` is replaced and Replayer::select_helpers
-// stays set for the rest of the job.
+// real status or output. If they all have run as on the host, `observation` is replaced and
+// Replayer::select_helpers stays set for the rest of the job.
 [[nodiscard]] Result<std::optional<Proof>> prove_with_real_helpers(Replayer& replayer,
                                                                    const ReplayScript& script,
                                                                    Observation& observation,

@@ -7,6 +7,7 @@
 #include "execution_filter/execution_filter.h"
 #include "sandbox/replay_conditions.h"
 #include "sandbox/replay_outcome.h"
+#include "sandbox/replica_gap.h"
 #include "sandbox/replica_settings.h"
 #include "trace/trace_options.h"
 
@@ -58,6 +59,11 @@ class ReplayBackend {
   [[nodiscard]] virtual Result<std::vector<std::string>> list_absent_paths(
       const ReplayScript& /*script*/, bool /*includes_mapped_files*/) {
     return std::vector<std::string>();
+  }
+  // Replays the script to find what it asks for in vain.
+  [[nodiscard]] virtual Result<ReplayAudit> audit_replay(const ReplayScript& script) {
+    TOCSIN_ASSIGN_OR_RETURN(paths, list_absent_paths(script, /*includes_mapped_files=*/false));
+    return ReplayAudit{.library_paths = std::move(paths)};
   }
   // Whether the function of `caller` is certain to be the only one that calls that of `callee`.
   [[nodiscard]] virtual bool is_only_caller(const CallFrame& /*caller*/,

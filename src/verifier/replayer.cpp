@@ -49,8 +49,7 @@ Result<ReplayOutcome> Replayer::replay_script(const ReplayScript& script, RunPro
   if (outcome.has_skipped_timer) ++statistics_.skipped_timer_count;
   const bool has_exceeded_limit =
       outcome.end == ReplayEnd::Timeout || outcome.end == ReplayEnd::LimitExceeded;
-  outcome.has_unknown_helper_result |=
-      runs_helpers_ && (has_exceeded_limit || (outcome.has_skipped_sleep && !is_first_check()));
+  outcome.has_unknown_helper_result |= runs_helpers_ && has_exceeded_limit;
   // The callers of these runs have a verdict without them, which an expensive one must not prevent.
   if ((runs_helpers_ && outcome.end == ReplayEnd::LimitExceeded) ||
       ((runs_helpers_ || probes.conditions.ends_long_sleeps) && has_exceeded_limit &&

@@ -36,8 +36,10 @@ struct Observation {
   std::optional<Trace> trace;
   std::vector<CandidateViolation> candidates;  // Those of `trace` if it is set, else of `outcome`.
   std::optional<std::string> divergence;       // See describe_divergence.
-  std::optional<std::string> assumption;  // What has invalidated a proof; see proof_assumptions.h.
-  bool has_restored_secrets = false;      // See redaction.h.
+  // These two tell why a violation gave no proof; see substitute_dependency.h.
+  std::optional<ReplicaGap> gap;
+  bool is_refused_by_helper = false;
+  bool has_restored_secrets = false;  // See redaction.h.
 };
 
 // Runs the replays of one job within its budget. An error means that a run was inconclusive.

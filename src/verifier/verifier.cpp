@@ -4,12 +4,13 @@
 
 #include "common/socket_index.h"
 #include "verifier/redaction.h"
+#include "verifier/substitute_dependency.h"
 
 namespace tocsin {
 namespace {
 
 std::string describe_refutation(const Observation& observation) {
-  if (observation.assumption) return "the violation depends on " + *observation.assumption;
+  if (observation.is_refused_by_helper) return "a helper program prevents the violation";
   if (!observation.candidates.empty()) {
     const Bug& bug = observation.candidates.front().bug;
     return fmt::format("no challenge for the given type and location proves the candidate {} at {}",
@@ -18,6 +19,30 @@ std::string describe_refutation(const Observation& observation) {
   if (observation.outcome.end == ReplayEnd::Completed) return "the input commits no violation";
   return fmt::format("the input commits no violation (replay outcome: {})",
                      to_string(observation.outcome.end));
+}
+
+std::string describe_proof(const Proof& proof) {
+  return fmt::format("{} at {}{}", to_string(proof.bug.type), proof.bug.code_location,
+                     proof.gap ? ", contained: " + describe_gap(*proof.gap) : "");
+}
+
+// Turns a refutation into Unverifiable unless its replays had all that they asked for.
+Result<> audit_refutation(Replayer& replayer, const ReplayScript& script,
+                          Verification& verification) {
+  const ReplayOutcome& outcome = verification.observation.outcome;
+  TOCSIN_ASSIGN_OR_RETURN(is_delayed, replayer.may_sleep_hide_violation(verification.observation));
+  std::optional<ReplicaGap> gap = verification.result.gap;
+  // The violation may lie just beyond the limit.
+  if (is_delayed || replayer.get_statistics().has_reached_replica_limit) {
+    gap = {ResourceKind::Limit, outcome.detail};
+  } else {
+    TOCSIN_ASSIGN_OR_RETURN(audit, replayer.get_backend().audit_replay(script));
+    verification.audit = std::move(audit);
+  }
+  if (!gap) gap = find_used_substitute(outcome);
+  if (!gap) gap = verification.audit.gap;
+  if (gap) verification.result = make_unverifiable_result(std::move(*gap));
+  return {};
 }
 
 Result<Verification> verify_script(Replayer& replayer, const ReplayScript& script,
@@ -40,9 +65,13 @@ Result<Verification> verify_script(Replayer& replayer, const ReplayScript& scrip
     proof = std::move(other_proof);
   }
   CheckResult result{.verdict = Verdict::Refuted, .description = describe_refutation(observation)};
-  if (proof)
-    result = {Verdict::Verified, proof->bug,
-              fmt::format("{} at {}", to_string(proof->bug.type), proof->bug.code_location)};
+  if (proof) {
+    result = {Verdict::Verified, proof->bug, describe_proof(*proof), proof->gap};
+  } else if (observation.gap) {
+    result = make_unverifiable_result(*observation.gap);
+  } else if (observation.outcome.end == ReplayEnd::LimitExceeded) {
+    result = make_unverifiable_result({ResourceKind::Limit, observation.outcome.detail});
+  }
   result.is_hardening_abort = proof && observation.outcome.end == ReplayEnd::HardeningAbort;
   return Verification{std::move(result), std::move(proof), std::move(observation)};
 }
@@ -80,12 +109,7 @@ Result<Verification> verify_filled_alert(Replayer& replayer, const Alert& alert,
                       known_bugs, has_restored_secrets);
     if (!shifted || shifted->proof) return shifted;
   }
-  TOCSIN_ASSIGN_OR_RETURN(is_delayed, replayer.may_sleep_hide_violation(verification->observation));
-  // The violation may lie just beyond the limit.
-  if (is_delayed || replayer.get_statistics().has_reached_replica_limit) {
-    verification->result =
-        make_unverifiable_result({ResourceKind::Limit, verification->observation.outcome.detail});
-  }
+  TOCSIN_RETURN_IF_ERROR(audit_refutation(replayer, script, *verification));
   return verification;
 }
 
@@ -97,9 +121,14 @@ Result<Verification> verify_alert(Replayer& replayer, const Alert& alert, ClaimM
   Result<Verification> verification = verify_filled_alert(replayer, filled.alert, matching, tracing,
                                                           known_bugs, filled.has_placeholders);
   if (!verification || !filled.has_placeholders) return verification;
-  // Other hosts can query a gap, and a forger could make a password its name.
+  // Status and the event log show a gap, and a forger could make a password its name.
   CheckResult& result = verification->result;
+  if (!result.gap && !verification->audit.unknown_paths.empty()) result.gap = {ResourceKind::File};
   if (result.gap) result.gap->name = "(withheld, because it may hold a password)";
+  if (verification->proof) {
+    verification->proof->gap = result.gap;
+    result.description = describe_proof(*verification->proof);
+  }
   if (result.verdict == Verdict::Verified) return verification;
   if (!filled.is_certain) result.gap = {ResourceKind::Login, "the password of a placeholder"};
   if (result.gap) result = make_unverifiable_result(*result.gap);
@@ -108,11 +137,11 @@ Result<Verification> verify_alert(Replayer& replayer, const Alert& alert, ClaimM
 
 Result<Verification> classify_script(Replayer& replayer, const ReplayScript& script,
                                      TracingPolicy tracing, const KnownBugs& known_bugs,
-                                     bool accepts_stub_answers) {
+                                     bool trusts_known_bugs) {
   TOCSIN_ASSIGN_OR_RETURN(
       verification,
-      verify_script(replayer, script,
-                    {.tracing = tracing, .is_confirmed_live = accepts_stub_answers}, known_bugs));
+      verify_script(replayer, script, {.tracing = tracing, .trusts_known_bugs = trusts_known_bugs},
+                    known_bugs));
   if (verification.proof) return verification;
   // The sleeping task may hold the request even after a reply, so screening must not pass it.
   TOCSIN_ASSIGN_OR_RETURN(is_delayed, replayer.may_sleep_hide_violation(verification.observation));

@@ -12,19 +12,20 @@ struct Verification {
   CheckResult result;
   std::optional<Proof> proof;  // Set if the verdict is Verified.
   Observation observation;     // Of the unmodified input.
+  ReplayAudit audit{};         // For an alert without a proof.
 };
 
-// Takes one or two native runs to refute an alert whose input is harmless, and usually two to
-// verify one.
+// Takes two or three native runs to refute an alert whose input is harmless, and usually two to
+// verify one. Refuted holds only if the host has none of Verification::audit.unknown_paths.
 [[nodiscard]] Result<Verification> verify_alert(Replayer& replayer, const Alert& alert,
                                                 ClaimMatching matching, TracingPolicy tracing,
                                                 const KnownBugs& known_bugs);
 
 // Decides whether input that makes no claim commits any violation.
-// accepts_stub_answers is as in find_proof_assumption.
+// Refuted means only that the replay showed none. trusts_known_bugs is as in ProofRequest.
 [[nodiscard]] Result<Verification> classify_script(Replayer& replayer, const ReplayScript& script,
                                                    TracingPolicy tracing,
                                                    const KnownBugs& known_bugs,
-                                                   bool accepts_stub_answers = false);
+                                                   bool trusts_known_bugs = false);
 
 }  // namespace tocsin

@@ -13,6 +13,7 @@ namespace {
 
 // Each run with real helpers costs a new replica.
 constexpr std::size_t kMaxHelperAttemptCount = 4;
+constexpr int kUserAddressBits = 47;
 
 bool is_unanswered(const ReplayScript& script) {
   return script.recorded_replies.empty() || script.recorded_replies.back().empty();
@@ -60,6 +61,7 @@ class CandidateAnalysis {
                                                {}, known_bugs_));
       proof = std::move(other_proof);
     }
+    if (proof && is_confirmed_live(request_.candidates[index], observation)) proof->gap.reset();
     replayer_.get_backend().set_timer_skipping(false);
     const bool may_greeting_hide_event =
         observation.outcome.has_timer_after_greeting &&
@@ -71,12 +73,10 @@ class CandidateAnalysis {
         proof && was_refused_live(request_.candidates[index], observation, *proof);
     const bool awaits_crash =
         !proof && may_hide_crash && request_.executed_programs && !request_.follows_crash;
-    if (is_refused || awaits_crash ||
-        (observation.assumption && !replayer_.get_backend().get_settings().backend_stubs.empty()))
-      result.unconfirmed_indices.push_back(index);
+    if (is_refused || awaits_crash) result.unconfirmed_indices.push_back(index);
     if (is_refused) return {};
     // Only an earlier request of the session may have needed the helper or the stub.
-    if (observation.assumption && observation.script.messages.size() > 1) {
+    if (observation.gap && observation.script.messages.size() > 1) {
       Observation shortened = drop_unneeded_messages(replayer_, observation,
                                                      get_current_time() + minimisation_timeout_);
       TOCSIN_ASSIGN_OR_RETURN(other_proof, prove_violation(replayer_, shortened, {}, known_bugs_));
@@ -96,7 +96,9 @@ class CandidateAnalysis {
     if (known_bugs_.contains(proof->bug)) {
       result.known_bug_matches.push_back({proof->bug, index});
     } else {
+      const bool is_contained = proof->gap.has_value();
       result.finding = make_finding(std::move(observation), proof_.emplace(std::move(*proof)));
+      if (is_contained) result.finding->gap = proof_->gap;
       result.finding->candidate_index = index;
     }
     return {};
@@ -135,29 +137,24 @@ class CandidateAnalysis {
     });
   }
 
-  // For a hijack or overflow behind a skipped helper, while the live service has not crashed. Its
-  // helper may have refused the input or printed other text, or may still be running.
-  bool may_helper_have_refused(ByteView live_reply, const Observation& observation,
-                               const Proof& proof) {
-    const ReplayOutcome& success = observation.outcome;
-    const bool has_crashed = success.signal_number != 0;
-    if (has_crashed && proof.challenge.messages.empty()) return true;
-    const Result<ReplayOutcome> failure = replayer_.replay_script(
-        observation.script,
-        {.inspects_heap = true, .conditions = {.helper_failure_mask = UINT8_MAX}});
-    if (has_crashed) {
-      // A hijack with a valid target causes no live crash, but the refusal's reply is missing.
-      return !failure ||
-             (failure->signal_number == 0 &&
-              !(request_.is_reply_final && lacks_refusal(live_reply, success, *failure)));
-    }
-    if (!failure || !failure->damaged_slots.empty()) return false;
-    return may_be_refusal(live_reply, success, *failure);
+  // Whether a proof that depends on a substitute must wait for the live service. It need not if the
+  // input has yet to reach the service, or if the violation could succeed there without an event.
+  [[nodiscard]] bool awaits_confirmation(const Observation& observation, const Proof& proof) const {
+    if (!proof.gap) return false;
+    if (known_bugs_.contains(proof.bug) || !request_.traces_harmless_runs) return true;
+    const ReplayOutcome& outcome = observation.outcome;
+    const bool has_invalid_target =
+        outcome.transfer && outcome.transfer->target >> kUserAddressBits != 0;
+    const bool is_silent =
+        !proof.program &&
+        (outcome.signal_number == 0 || (!proof.challenge.messages.empty() && !has_invalid_target));
+    return request_.follows_crash || (request_.executed_programs && !is_silent);
   }
 
   // Whether the live service has stopped the session before the violation, or has yet to reach it.
   bool was_refused_live(const ReplayScript& recorded, const Observation& observation,
                         const Proof& proof) {
+    if (awaits_confirmation(observation, proof)) return true;
     if (!request_.executed_programs || recorded.recorded_replies.empty()) return false;
     const ScriptLayout& layout = observation.script.layout;
     const auto is_login = [](const auto& entry) { return entry.login_number != 0; };
@@ -165,13 +162,10 @@ class CandidateAnalysis {
                                     std::ranges::any_of(layout.bindings, is_login);
     if (proof.program) {
       const Bytes& name = proof.program->original_file_name;
-      return (observation.divergence || has_replaced_login || !proof.skipped_programs.empty()) &&
+      return (observation.divergence || has_replaced_login || !proof.skipped_calls.empty()) &&
              !request_.executed_programs->contains(
                  proof.program->is_injected ? mark_as_later_command(name) : name);
     }
-    if (!proof.skipped_programs.empty() && !request_.follows_crash &&
-        may_helper_have_refused(recorded.recorded_replies.back(), observation, proof))
-      return true;
     if (!has_replaced_login || !observation.divergence || recorded.recorded_replies.back().empty())
       return false;
     // A replica refuses the client's own login. The live service has too, if it answered alike.

@@ -27,6 +27,7 @@ struct Finding {
   Bug bug;
   std::size_t candidate_index = 0;   // The session that the alert was made from.
   bool may_hold_credential = false;  // See verifier/redaction.h.
+  std::optional<ReplicaGap> gap{};   // As in CheckResult.
 };
 
 struct KnownBugMatch {
@@ -39,8 +40,8 @@ struct AnalysisResult {
   std::vector<KnownBugMatch> known_bug_matches;
   // The leading candidates that were replayed conclusively; the others are unexamined.
   std::size_t examined_count = 0;
-  // Candidates whose violation counts only once the live service crashes, replies or runs the
-  // program. A later analysis can prove them.
+  // Candidates whose violation counts only once the live service crashes or runs the program.
+  // A later analysis can prove them.
   std::vector<std::size_t> unconfirmed_indices{};
   // Candidates without a proof whose replay has skipped a timer, behind which one may lie.
   std::vector<std::size_t> deferred_indices{};

@@ -73,8 +73,11 @@ Result<JobRunner::Report> JobRunner::run_check(const worker_protocol::Job& job) 
       verification, verify_alert(replayer_, alert, matching, get_tracing_policy(job), known_bugs_));
   Report verdict_report;
   set_verdict(verdict_report, verification.result);
-  if (verification.result.verdict == Verdict::Refuted)
-    TOCSIN_RETURN_IF_ERROR(add_absent_paths(to_script(alert), verdict_report));
+  const ReplayAudit& audit = verification.audit;
+  verdict_report.mutable_absent_paths()->Add(audit.library_paths.begin(),
+                                             audit.library_paths.end());
+  verdict_report.mutable_unknown_paths()->Add(audit.unknown_paths.begin(),
+                                              audit.unknown_paths.end());
   if (!request.needs_filter() || !verification.proof) return verdict_report;
   return send_verdict_and_make_filter(std::move(verdict_report), verification.observation.script,
                                       *verification.proof);
@@ -119,7 +122,6 @@ Result<JobRunner::Report> JobRunner::run_analysis(const worker_protocol::Job& jo
                           job.traces_harmless_runs(),
                           std::move(executed_programs),
                           request.follows_crash(),
-                          request.is_reply_final(),
                           timer_skipping_indices},
                          known_bugs_, Duration(setup_.minimisation_nanoseconds()));
   Report report;
@@ -142,6 +144,7 @@ Result<JobRunner::Report> JobRunner::run_analysis(const worker_protocol::Job& jo
     analysis.set_candidate_index(result.finding->candidate_index);
     *report.mutable_bug() = encode_bug(result.finding->bug);
     analysis.set_may_hold_credential(result.finding->may_hold_credential);
+    if (result.finding->gap) *report.mutable_gap() = encode_gap(*result.finding->gap);
     return send_verdict_and_make_filter(std::move(report), script, *proof);
   }
   if (request.exec_signatures().empty() && request.event_count() > result.explained_event_count &&
@@ -163,7 +166,7 @@ Result<JobRunner::Report> JobRunner::run_classification(const worker_protocol::J
   for (const ReplayScript& script : scripts) {
     TOCSIN_ASSIGN_OR_RETURN(verification,
                             classify_script(replayer_, script, get_tracing_policy(job), known_bugs_,
-                                            job.classification().accepts_stub_answers()));
+                                            job.classification().trusts_known_bugs()));
     const ReplayOutcome& outcome = verification.observation.outcome;
     set_verdict(report, verification.result);
     report.set_depends_on_end_of_input(verification.proof &&
@@ -181,7 +184,8 @@ Result<JobRunner::Report> JobRunner::run_derivation(
   TOCSIN_ASSIGN_OR_RETURN(script, decode_script(request.script()));
   fill_script(replayer_.get_backend(), script);
   TOCSIN_ASSIGN_OR_RETURN(
-      verification, classify_script(replayer_, script, TracingPolicy::WhenUnproven, known_bugs_));
+      verification, classify_script(replayer_, script, TracingPolicy::WhenUnproven, known_bugs_,
+                                    /*trusts_known_bugs=*/true));
   Report report;
   set_verdict(report, verification.result);
   if (!verification.proof) return report;

@@ -17,6 +17,17 @@ std::string decode_text(ByteView text) {
              : escape_bytes(text, kMaxTextBytes);
 }
 
+std::vector<std::string> decode_paths(
+    const google::protobuf::RepeatedPtrField<std::string>& encodings) {
+  std::vector<std::string> paths;
+  for (const std::string& path : encodings) {
+    if (paths.size() < kMaxReportedPathCount && path.size() <= kMaxTextBytes &&
+        path.find('\0') == std::string::npos)
+      paths.push_back(path);
+  }
+  return paths;
+}
+
 Result<Finding> decode_finding(const worker_protocol::AnalysisReport& message,
                                const WorkerReport& report, std::string_view service) {
   TOCSIN_ASSIGN_OR_RETURN(alert, decode_alert(message.alert()));
@@ -25,7 +36,8 @@ Result<Finding> decode_finding(const worker_protocol::AnalysisReport& message,
     return make_error("alert has service={} and type={}, expected service={} and type={}",
                       alert.service, to_string(alert.type), service, to_string(bug.type));
   }
-  return Finding{std::move(alert), bug, message.candidate_index(), message.may_hold_credential()};
+  return Finding{std::move(alert), bug, message.candidate_index(), message.may_hold_credential(),
+                 report.result.check.gap};
 }
 
 Result<AnalysisResult> decode_analysis(const worker_protocol::AnalysisReport& message,
@@ -92,9 +104,8 @@ Result<SessionResult> decode_verdict(const worker_protocol::Report& message) {
     result.check.bug = std::move(bug);
     result.script_index = message.script_index();
     result.depends_on_end_of_input = message.depends_on_end_of_input();
-  } else if (result.check.gap) {
-    result.check = make_unverifiable_result(*result.check.gap);
   } else {
+    if (result.check.gap) result.check = make_unverifiable_result(*result.check.gap);
     result.has_ended_early = message.has_ended_early();
     result.is_faithful = message.is_faithful();
   }
@@ -171,12 +182,8 @@ Result<WorkerReport> decode_worker_report(ByteView payload, const worker_protoco
   report.tracing_error = decode_text(message.tracing_error());
   report.self_test.tracing_error = report.tracing_error;
   report.replica_error = decode_text(message.replica_error());
-  for (const std::string& path : message.absent_paths()) {
-    if (report.absent_paths.size() < kMaxReportedPathCount && path.size() <= kMaxTextBytes &&
-        path.find('\0') == std::string::npos) {
-      report.absent_paths.push_back(path);
-    }
-  }
+  report.absent_paths = decode_paths(message.absent_paths());
+  report.unknown_paths = decode_paths(message.unknown_paths());
   report.native_run_count = message.native_run_count();
   report.traced_run_count = message.traced_run_count();
   report.replica_bytes = message.replica_bytes();

@@ -27,7 +27,8 @@ struct WorkerReport {
   bool has_exceeded_budget = false;
   std::string tracing_error;
   std::string replica_error;
-  std::vector<std::string> absent_paths;  // Arbitrary bytes without a null byte.
+  std::vector<std::string> absent_paths;   // Arbitrary bytes without a null byte.
+  std::vector<std::string> unknown_paths;  // Likewise.
   std::uint32_t native_run_count = 0;
   std::uint32_t traced_run_count = 0;
   std::uint64_t replica_bytes = 0;

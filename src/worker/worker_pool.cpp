@@ -66,11 +66,14 @@ void WorkerPool::check_alert(const Alert& alert, ClaimMatching matching, CheckHa
           *pending = {report.result.check.bug, script};
           scheduler->add_known_bug(report.result.check.bug);
         }
-        if (lacks_library && report.result.check.verdict == Verdict::Refuted &&
-            handlers.on_missing_library) {
+        CheckResult& result = report.result.check;
+        if (lacks_library && result.verdict != Verdict::Verified && handlers.on_missing_library)
           return handlers.on_missing_library();
+        if (result.verdict == Verdict::Refuted) {
+          if (auto gap = find_host_file(report.unknown_paths))
+            result = make_unverifiable_result(std::move(*gap));
         }
-        handlers.on_verdict(report.result.check);
+        handlers.on_verdict(result);
       };
   scheduler_->submit_job(std::move(job));
 }
@@ -84,7 +87,6 @@ void WorkerPool::analyse_sessions(const AnalysisRequest& request,
   encode_scripts(request.candidates, *analysis.mutable_candidates());
   analysis.set_event_count(request.event_count);
   analysis.set_follows_crash(request.follows_crash);
-  analysis.set_is_reply_final(request.is_reply_final);
   for (const std::size_t index : request.timer_skipping_indices)
     analysis.add_timer_skipping_indices(index);
   if (const auto& names = request.executed_programs) {
@@ -113,7 +115,7 @@ void WorkerPool::analyse_sessions(const AnalysisRequest& request,
 void WorkerPool::classify_session(JobKind kind, const std::vector<ReplayScript>& scripts,
                                   SessionHandler handler) {
   Job job{.kind = kind};
-  job.request.mutable_classification()->set_accepts_stub_answers(kind == JobKind::Screening);
+  job.request.mutable_classification()->set_trusts_known_bugs(kind == JobKind::Screening);
   job.request.set_traces_harmless_runs(true);
   encode_scripts(scripts, *job.request.mutable_classification()->mutable_scripts());
   job.on_report = [handler = std::move(handler)](WorkerReport report) {

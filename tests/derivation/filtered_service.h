@@ -39,7 +39,7 @@ class FilteredService {
 
   // Proves `trigger`, and installs its filter after a round trip through the encoding.
   Filter install_filter(const Session& trigger) {
-    auto [result, proof, observation] = classify_session(trigger);
+    auto [result, proof, observation, audit] = classify_session(trigger);
     if (!proof) throw std::runtime_error(result.description);
     bugs_.insert(result.bug);
     Filter filter = require_value(derive_input_filter(replayer_, std::move(observation), *proof))

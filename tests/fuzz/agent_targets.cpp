@@ -124,15 +124,18 @@ std::vector<Bytes> make_self_report_seeds() {
 }
 
 bool run_self_report(ByteView input) {
-  static const auto roster = make_sample_roster(make_sample_hosts(2));
+  static const auto roster = make_sample_roster(make_sample_hosts(4));
   constexpr auto kAnswered = overlay::HostReport::State::Answered;
-  const fleet_wire::SelfReport own_report = make_self_report(2);
-  const Json summary = summarize_fleet(
-      *roster, {{0, kAnswered, own_report.SerializeAsString()}, {1, kAnswered, Bytes(input)}},
-      own_report, input.size() % 2 == 0 ? "" : "toy");
+  const Bytes honest_report = make_self_report(2).SerializeAsString();
+  const Json summary = summarize_fleet(*roster,
+                                       {{0, kAnswered, honest_report},
+                                        {1, kAnswered, honest_report},
+                                        {2, kAnswered, honest_report},
+                                        {3, kAnswered, Bytes(input)}},
+                                       input.size() % 2 == 0 ? "" : "toy");
   check_invariant(summary["hosts"][0]["states"] == Json{"protected"},
                   "a report changes only its own host");
-  for (const Json& count : summary["totals"]) check_invariant(count <= 2, "a host counts once");
+  for (const Json& count : summary["totals"]) check_invariant(count <= 4, "a host counts once");
   return summary["totals"]["unreachable_count"] == 0;
 }
 

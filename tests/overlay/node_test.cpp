@@ -247,6 +247,17 @@ TEST_F(NodeTest, unverifiable_alerts_spend_the_budget_of_their_sender) {
   EXPECT_LE(checked_variants_.size(), 7);  // The first, and one for each 4 s.
 }
 
+TEST_F(NodeTest, inconclusive_check_is_retried_until_it_has_a_verdict) {
+  constexpr std::size_t kAttemptCount = 20;
+  advance_time(5s);
+  ASSERT_TRUE(push_record(1, make_record(1)));
+  for (std::size_t index = 0; index < kAttemptCount; ++index) {
+    for (int step = 0; step < 600 && checked_variants_.size() == index; ++step) advance_time(1s);
+    ASSERT_EQ(checked_variants_.size(), index + 1);
+    finish_check(Verdict::Inconclusive);
+  }
+}
+
 TEST_F(NodeTest, refuted_peer_stays_throttled_after_it_reconnects) {
   advance_time(100ms);
   ASSERT_TRUE(push_record(1, make_record(1)));

@@ -35,7 +35,7 @@ FORWARDING_SECONDS = 1.0
 # A crashing service still accepts connections for this long after the trigger's session ended.
 CRASH_SECONDS = 0.5
 FREIGHT_BUG_COUNT = 2
-EXIT_VERIFIED, EXIT_REFUTED = 0, 3
+EXIT_VERIFIED, EXIT_REFUTED, EXIT_UNVERIFIABLE = 0, 3, 4
 MAX_EXAMPLE_COUNT = 3
 
 
@@ -229,8 +229,10 @@ def check_benign_traffic(history: History) -> Iterator[Check]:
 
 def check_confinement(history: History) -> Iterator[Check]:
     for entry in history["confinement"]:
-        expected = EXIT_VERIFIED if entry["resource"] == "control" else EXIT_REFUTED
-        is_satisfied = entry["reaches_bug_unconfined"] and entry["exit_status"] == expected
+        # A replay that notices the denial is unverifiable.
+        is_control = entry["resource"] == "control"
+        expected = {EXIT_VERIFIED} if is_control else {EXIT_REFUTED, EXIT_UNVERIFIABLE}
+        is_satisfied = entry["reaches_bug_unconfined"] and entry["exit_status"] in expected
         yield Check(f"replica access to resource={entry['resource']}", is_satisfied, entry, entry)
     for entry in history["screening_confinement"]:
         is_expected = entry["is_forwarded"] == (entry["resource"] != "control")

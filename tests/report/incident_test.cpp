@@ -46,11 +46,11 @@ class IncidentTest : public testing::Test {
 
 TEST_F(IncidentTest, counts_as_protected_only_an_enforcing_host_that_no_exploit_reached) {
   log_event("unprotected", "filter_disabled", 50);
-  for (const char* host : {"protected", "infected", "unprotected", "observing", "patched"})
+  for (const char* host : {"protected", "infected", "unprotected", "observing", "not_reproduced"})
     log_event(host, "filter_saved", 20);
   log_event("infected", "alert_raised", 0, {{"reached_service", true}});
   log_event("observing", "service_configured", -5, {{"mode", "observe"}, {"filter_id", nullptr}});
-  log_event("patched", "filter_retired", 90);
+  log_event("not_reproduced", "filter_retired", 90);
   const Json outbreak = describe_logs({{.name = "unknown", .site = "Hull"}});
   ASSERT_EQ(outbreak["hosts"].size(), 6);
   for (const Json& host : outbreak["hosts"]) EXPECT_EQ(host["state"], host["name"]);

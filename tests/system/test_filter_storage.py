@@ -60,7 +60,6 @@ def install_old_store(host, services):
     return store_path
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="see Known issues in README.md")
 def test_upgrade_retires_the_filter_of_a_false_alert(create_cluster):
     (host,) = cluster = create_cluster(1, freight.FREIGHT)
     store_path = install_old_store(host, host.get_status()["services"])
@@ -80,9 +79,12 @@ def test_upgrade_retires_the_filter_of_a_false_alert(create_cluster):
     replace_build_ids(store_path, [{"name": "freight", "build_id": build_id.hex()}])
 
     cluster.start()
-    with contextlib.suppress(TimeoutError):
-        wait_until(lambda: host.read_events("filter_retired"), timeout=5)
+    wait_until(lambda: host.read_events("filter_retired"))
     assert [event["filter_id"] for event in host.read_events("filter_retired")] == [bug_id.hex()]
+    host.stop(signal.SIGTERM)
+    cluster.start()
+    assert host.query("filter", "show", bug_id.hex())["state"] == "retired"
+    assert {entry["state"] for entry in host.query("filter", "list")} == {"enforced"}
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="see Known issues in README.md")

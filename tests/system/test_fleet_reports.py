@@ -47,7 +47,7 @@ def disable_filter_after_rollback(create_cluster):
         report = json.loads(run_tocsin("report", cluster.directory, "--json").stdout)
         assert report["hosts"][1]["state"] == expected_state
 
-    change_build("freightd-patched", "filter_retired", "patched")
+    change_build("freightd-patched", "filter_retired", "not_reproduced")
     change_build("freightd", "service_started", "protected")
     host.run("filter", "disable", host.query("filter", "list")[0]["id"])
     assert host.get_status()["filter_count"] == 0
@@ -98,15 +98,15 @@ def test_report_follows_builds_that_ran_before(create_cluster):
     _, host = cluster = start_updatable_host(create_cluster)
     for name, awaited_event, expected_state in [
         ("freightd-hardened", "filter_saved", "protected"),
-        ("freightd-patched", "filter_retired", "patched"),
+        ("freightd-patched", "filter_retired", "not_reproduced"),
         ("freightd", "service_started", "protected"),
-        ("freightd-patched", "service_started", "patched"),
+        ("freightd-patched", "service_started", "not_reproduced"),
     ]:
         switch_build(host, name, awaited_event)
         assert_reported_state(cluster, expected_state)
     host.stop(signal.SIGTERM)
     start_agent(cluster)
-    assert_reported_state(cluster, "patched")
+    assert_reported_state(cluster, "not_reproduced")
 
 
 def test_report_follows_builds_after_a_loss_of_the_incident_history(create_cluster):
@@ -115,9 +115,9 @@ def test_report_follows_builds_after_a_loss_of_the_incident_history(create_clust
     (host.data_directory / "incidents").unlink()
     start_agent(cluster)
     for name, awaited_event, expected_state in [
-        ("freightd-patched", "filter_retired", "patched"),
+        ("freightd-patched", "filter_retired", "not_reproduced"),
         ("freightd", "service_started", "protected"),
-        ("freightd-patched", "service_started", "patched"),
+        ("freightd-patched", "service_started", "not_reproduced"),
     ]:
         switch_build(host, name, awaited_event)
         assert_reported_state(cluster, expected_state)
@@ -128,9 +128,9 @@ def test_directive_does_not_hide_a_patch_in_the_report(create_cluster):
     switch_build(host, "freightd-patched", "filter_retired")
     issue_directive(cluster, "disable-filters", "--all", "--for", "5s")
     wait_until(lambda: host.read_events("filter_disabled"))
-    assert_reported_state(cluster, "patched")
+    assert_reported_state(cluster, "not_reproduced")
     wait_until(lambda: host.read_events("filter_enabled"))
-    assert_reported_state(cluster, "patched")
+    assert_reported_state(cluster, "not_reproduced")
 
 
 def test_report_follows_a_disablement_that_ended_while_the_agent_was_off(create_cluster):

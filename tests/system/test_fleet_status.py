@@ -51,14 +51,14 @@ def test_status_and_report_distinguish_reached_patched_and_disabled_hosts(create
     reached.wait_for_status(lambda status: status["services"][0]["can_verify"])
 
     fleet = protected.query("fleet", "status")
-    expected_states = [["reached"], ["protected"], ["patched"], ["disabled"], ["no_filter"]]
+    expected_states = [["reached"], ["protected"], ["not_reproduced"], ["disabled"], ["no_filter"]]
     assert [host["states"] for host in fleet["hosts"]] == expected_states
     assert fleet["attackers"] == [{"address": "127.0.0.1", "exploit_count": 1, "host_count": 1}]
     assert fleet["filters"] == [{"id": filter_id, "service": "freight", "host_count": 3}]
     assert "127.0.0.1" in protected.run("fleet", "status").stdout
 
     report = protected.query("report", "--fleet", "-o", tmp_path / "report.html")
-    expected_states = ["infected", "protected", "unprotected", "unprotected", "patched"]
+    expected_states = ["infected", "protected", "not_reproduced", "unprotected", "no_service"]
     assert [host["state"] for host in report["hosts"]] == expected_states
     assert [source["address"] for source in report["sources"]] == ["127.0.0.1"]
     assert "freightd+0x" in (tmp_path / "report.html").read_text()
@@ -93,9 +93,9 @@ def test_host_with_only_the_filter_of_another_bug_is_exposed(create_cluster):
         host.wait_for_filter_count()
         wait_for_service(host)  # Until then the host reports no build ID.
     wait_until(lambda: len(first.query("fleet", "status")["filters"]) == 2)
-    states = read_host_states(first)
-    assert "exposed" in states["host-1"]
-    assert "protected" in states["host-0"] and "protected" not in states["host-1"]
+    for host in cluster:
+        for states in read_host_states(host).values():
+            assert "exposed" in states and "protected" not in states
 
 
 def test_unknown_service_is_an_error(create_cluster):

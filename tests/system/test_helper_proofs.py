@@ -88,10 +88,10 @@ def test_exploit_that_needs_a_real_helper_is_proved(start_helper_user, condition
     "script, expected",
     [
         ("mkdir -p /tmp/spool", "verified"),
-        (f'test "$LABEL" = {PROGRAM.decode()}', "refuted"),
+        (f'test "$LABEL" = {PROGRAM.decode()}', "unverifiable"),
         ('test "$IS_LOCAL" = 1', "loopback address"),
-        ('! grep -qxF "$LABEL" {}', "refuted"),
-        ("! test -e {}", "refuted"),
+        ('! grep -qxF "$LABEL" {}', "unverifiable"),
+        ("! test -e {}", "unverifiable"),
     ],
     ids=["constant", "allow_list", "address", "deny_list", "lock_file"],
 )
@@ -130,7 +130,7 @@ def test_helper_that_succeeds_only_in_replicas_proves_nothing(start_helper_user,
     data_path.with_name("installed").mkdir()
     (host,) = start_helper_user("start_report", script, working_directory=str(data_path.parent))
     assert run_session(host.port, PROGRAM) == [b"REFUSED"]
-    assert "refuted" in submit_alert(host, PROGRAM)
+    assert "unverifiable" in submit_alert(host, PROGRAM)
 
 
 @pytest.mark.parametrize(
@@ -173,7 +173,11 @@ def test_long_name_of_an_absent_program_is_no_overflow(start_helper_user, name_f
     (host,) = start_helper_user("copy_label", "", condition, name_format, shadow_share=1.0)
     send_refused_sessions(host, [name], [b"REFUSED"])
     assert host.read_events("alert_raised") == []
-    assert "refuted" in submit_alert(host, name, BUFFER_OVERFLOW)
+    output = submit_alert(host, name, BUFFER_OVERFLOW)
+    if "refuted" not in output:
+        assert "contained" in output
+        wait_for_coverage(host)
+    assert run_session(host.port, name) == [b"REFUSED"]
 
 
 @pytest.mark.parametrize("name_format", ["%s-report", "%s.cgi", "/usr/bin/%s-report"])

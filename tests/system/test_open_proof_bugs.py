@@ -8,30 +8,11 @@ from harness.cluster import wait_until
 from tests.system.alerts import BUFFER_OVERFLOW
 from tests.system.test_check_accuracy import open_connection
 from tests.system.test_local_access import SECRET, add_canary_service
-from tests.system.test_proofs import STUB, TRIGGERS, submit_alert
+from tests.system.test_proofs import submit_alert
 from tests.system.test_proofs import data_path, start_hosts, start_toy  # noqa: F401
 
 # flake8: noqa: F811
 pytestmark = pytest.mark.xfail(raises=AssertionError, reason="see Known issues in README.md")
-
-
-def test_overflow_is_proved_behind_a_helper_that_accepts_it(start_toy, data_path):
-    data_path.write_bytes(TRIGGERS["copy_label"])
-    flags = "-DCONDITION=is_listed_by_helper(line) -DACTION=copy_label(line)"
-    (host,) = start_toy("program_runner.c", flags)
-    assert "verified" in submit_alert(host, TRIGGERS["copy_label"], BUFFER_OVERFLOW)
-
-
-def test_alert_that_a_helper_with_live_data_refuses_is_refuted(start_toy):
-    flags = '-DCONDITION=is_listed_by_helper("enabled") -DACTION=copy_label(line)'
-    (host,) = start_toy("program_runner.c", flags)
-    assert "refuted" in submit_alert(host, TRIGGERS["copy_label"], BUFFER_OVERFLOW)
-
-
-def test_alert_that_only_a_stub_accepts_is_refuted(start_toy):
-    flags = "-DCONDITION=is_listed_by_backend(line) -DACTION=copy_label(line)"
-    (host,) = start_toy("program_runner.c", flags, replica={"backend_stubs": [STUB]})
-    assert "refuted" in submit_alert(host, TRIGGERS["copy_label"], BUFFER_OVERFLOW)
 
 
 def test_heap_overflow_under_jemalloc_is_proved(start_toy):

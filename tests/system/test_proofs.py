@@ -80,29 +80,33 @@ def create_seed(data_path, content):
 
 
 STUB = {"endpoint": "127.0.0.1:7100", "reply": "YES\n"}
-# The condition, the settings, and a part of the refutation.
+# The condition, the settings, and a part of the description.
 CORRECT_CONDITIONS = {
     "helper": ("is_listed_by_helper(line)", {}, "grep"),
-    "stub": ("is_listed_by_backend(line)", {"replica": {"backend_stubs": [STUB]}}, "stub"),
+    "stub": ("is_listed_by_backend(line)", {"replica": {"backend_stubs": [STUB]}}, "back_end"),
     "address": ("is_local", {"client_address": "proxy-v1"}, "loopback address"),
     "trusted_role": ("1", {"replica": {"authentication_prefix": "p"}}, "without authentication"),
-    "directory": ("is_listed_by_directory(line)", {}, "refuted"),
 }
 
 
 @pytest.mark.parametrize("name", CORRECT_CONDITIONS)
-def test_alert_that_needs_a_privilege_of_replicas_is_refuted(start_toy, name):
+def test_alert_that_needs_a_privilege_of_replicas_is_unverifiable(start_toy, name):
     condition, settings, expected = CORRECT_CONDITIONS[name]
     (host,) = start_toy("program_runner.c", f"-DCONDITION={condition}", **settings)
     output = submit_alert(host, PROGRAM)
-    assert "refuted" in output and expected in output
+    assert "unverifiable" in output and expected in output
+
+
+def test_program_that_no_directory_lists_is_refuted(start_toy):
+    (host,) = start_toy("program_runner.c", "-DCONDITION=is_listed_by_directory(line)")
+    assert "refuted" in submit_alert(host, PROGRAM)
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="the service changes its user")
 @pytest.mark.parametrize(
     "mode, owner, expected",
     [
-        (0o600, (0, 65534), "refuted"),
+        (0o600, (0, 65534), "unverifiable"),
         (0o644, (0, 0), "verified"),
         (0o600, (65534, 0), "verified"),
         (0o640, (0, 65534), "verified"),
@@ -123,7 +127,6 @@ TRIGGERS = {"copy_label": b"A" * 120, "print_label": b"box; inertmissingtool"}
 @pytest.mark.parametrize(
     "condition",
     [
-        "is_listed_by_helper(line)",
         "is_accepted_by_pipe(line)",
         "is_accepted_by_environment(line)",
         "is_accepted_in_hexadecimal(line)",
@@ -132,7 +135,7 @@ TRIGGERS = {"copy_label": b"A" * 120, "print_label": b"box; inertmissingtool"}
 def test_input_that_a_helper_validates_has_no_proof(start_toy, condition, action):
     (host,) = start_toy("program_runner.c", f"-DCONDITION={condition} -DACTION={action}(line)")
     alert_type = BUFFER_OVERFLOW if action == "copy_label" else FUNCTION_ARGUMENT
-    assert "depends on the result of program" in submit_alert(host, TRIGGERS[action], alert_type)
+    assert "refuted" in submit_alert(host, TRIGGERS[action], alert_type)
 
 
 @pytest.mark.parametrize("action", TRIGGERS)
@@ -289,18 +292,6 @@ def test_injection_that_loads_its_plugin_is_proved(start_toy, data_path):
     receiver.wait_for_filter_count()
 
 
-def test_screening_blocks_a_second_bug_behind_a_stub(start_toy):
-    flags = "-DCONDITION=length<99||is_listed_by_backend(line)"
-    flags += " -DACTION=(length<99?print_label:copy_label)(line)"
-    (host,) = start_toy(
-        "program_runner.c", flags, skip_screening="never", replica={"backend_stubs": [STUB]}
-    )
-    send_trigger(host, TRIGGERS["print_label"])
-    wait_for_coverage(host)
-    send_trigger(host, TRIGGERS["copy_label"])
-    wait_until(lambda: host.read_events("input_blocked"))
-
-
 def test_answered_exploit_in_a_long_session_names_its_client(start_toy):
     (host,) = start_toy("shared_login.c", "-O1 -DANSWERS_EXPLOIT", shadow_share=0.0)
     run_session(host.port, *[b"#" * 8000] * 100, b"A" * 120)
@@ -310,18 +301,10 @@ def test_answered_exploit_in_a_long_session_names_its_client(start_toy):
 
 def test_name_in_the_working_directory_is_no_violation(start_toy):
     (host,) = start_toy("program_runner.c", "-DCONDITION=is_plain_name(line)")
-    assert "refuted" in submit_alert(host, b"arrivals")
+    assert 'lacks helper="arrivals"' in submit_alert(host, b"arrivals")
 
 
-@pytest.mark.parametrize(
-    "source_name, flags",
-    [
-        ("sbrk_arena.c", ""),
-        ("helper_output.c", "-D_FORTIFY_SOURCE=2 -DPREFIX_BYTES=0"),
-        ("helper_output.c", "-D_FORTIFY_SOURCE=2 -DPREFIX_BYTES=66"),
-        ("continuation.c", "-O1"),
-    ],
-)
+@pytest.mark.parametrize("source_name, flags", [("sbrk_arena.c", ""), ("continuation.c", "-O1")])
 def test_correct_write_is_no_overflow(start_toy, source_name, flags):
     (host,) = start_toy(source_name, flags)
     assert "refuted" in submit_alert(host, b"TRACK consignment 7 to depot York", BUFFER_OVERFLOW)
@@ -400,7 +383,7 @@ def test_private_library_in_a_data_directory_does_not_join_the_build(start_toy, 
     (directory / "libupload.so").chmod(0o600)
     (host,) = start_toy("artifact_store.c")
     build_id = host.get_service_status()["build_id"]
-    assert "refuted" in submit_alert(host, b"LIST")
+    assert "unverifiable" in submit_alert(host, b"LIST")
     assert host.get_service_status()["build_id"] == build_id
 
 
@@ -534,7 +517,7 @@ def test_patch_that_stalls_an_old_alert_does_not_keep_the_service_closed(
     host.append_config(f'replica.replay_cpu_limit = "{cpu_limit}"\n')
     host.start()
     host.wait_until_serving()
-    # Unlike a timeout, which the overlay tries 16 times, a limit is not retried.
+    # Unlike a timeout, which the overlay tries again and again, a limit is not retried.
     assert host.get_service_status()["inconclusive_check_count"] < 16
     assert "reaches limit" in submit_alert(host, b"A" * 80, BUFFER_OVERFLOW)
     assert run_session(host.port, b"box") == [b"OK"]

@@ -29,7 +29,8 @@ TEST_P(ToyCheck, refutes_alert_on_patched_build_in_at_most_two_native_runs) {
   patched.program = patched.program.substr(0, patched.program.find('-')) + "-patched";
   PoolFixture fixture(patched.make_options());
   EXPECT_TRUE(has_verdict(fixture.check_peer_alert(patched.alert), Verdict::Refuted));
-  EXPECT_LE(fixture.count_runs(JobKind::Check), 2);
+  // One more run shows that a skipped helper hides no violation.
+  EXPECT_LE(fixture.count_runs(JobKind::Check), GetParam().name == "command_word" ? 3 : 2);
   EXPECT_EQ(fixture.get_counters(JobKind::Check).traced_run_count, patched.name == "command_word");
 }
 

@@ -26,7 +26,6 @@ constexpr std::uint32_t kMaxOwnBudgetRefutationCount = 3;
 constexpr std::size_t kMaxRateLimitedAlertCount = 2;
 constexpr std::size_t kMaxRelayedBacklogCount = 16;
 constexpr std::uint32_t kImmediateAttemptCount = 4;
-constexpr std::uint32_t kMaxAttemptCount = 16;
 constexpr std::uint32_t kMaxFruitlessCheckCount = 64;
 constexpr Duration kDeferralDelay = 500ms;
 // Only a job shows that replicas work again.
@@ -305,8 +304,7 @@ CheckScheduler::Disposition CheckScheduler::classify_alert(QueuedAlert& entry) {
   const Record& record = entry.record;
   if (context_.find_service(record.claim.service) == nullptr) return Disposition::Drop;
   const VerdictTable::History history = verdicts_.get_history(record.alert_id);
-  if (verdicts_.is_verified(compute_alert_key(record.alert_id)) || history.is_unproven ||
-      (history.inconclusive_count >= kMaxAttemptCount && !blocks_opening(entry))) {
+  if (verdicts_.is_verified(compute_alert_key(record.alert_id)) || history.is_unproven) {
     ++context_.counters.duplicate_alert_count;
     return Disposition::Drop;
   }

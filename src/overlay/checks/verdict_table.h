@@ -19,7 +19,7 @@ class VerdictTable {
   explicit VerdictTable(const Context& context) : context_(context) {}
 
   void add_proof(const AlertId& alert_id, const Claim& claim);
-  // The alert is unproven or a filter covers it, or this host has stopped retrying it.
+  // The alert is unproven or a filter covers it.
   void mark_as_resolved(const AlertId& alert_id, std::uint64_t claim_key);
   void mark_as_deferred(const AlertId& alert_id) {
     deferred_keys_[compute_alert_key(alert_id)] = true;

@@ -7,6 +7,7 @@
 #include "platform/heap.h"
 #include "platform/linux/io/open_file.h"
 #include "sandbox/linux/confinement/failure_log.h"
+#include "sandbox/linux/replay/gap_observer.h"
 #include "sandbox/linux/spec/absent_paths.h"
 #include "sandbox/linux/spec/host_paths.h"
 
@@ -110,6 +111,24 @@ Result<std::vector<std::string>> ReplicaBackend::list_absent_paths(const ReplayS
                                      .skips_long_sleeps = true,
                                      .skips_final_timers = skips_final_timers_}));
   return observer.take_paths();
+}
+
+Result<ReplayAudit> ReplicaBackend::audit_replay(const ReplayScript& script) {
+  GapObserver observer(replicas_.get_spec());
+  TOCSIN_ASSIGN_OR_RETURN(replica, acquire_replica(ReplicaUse::Restorable));
+  TOCSIN_ASSIGN_OR_RETURN(
+      outcome, replica.replay_script(script, {.stop_handler = &observer,
+                                              .conditions = {.helper_selector = helper_selector_},
+                                              .skips_long_sleeps = true}));
+  if (outcome.end == ReplayEnd::Timeout)
+    return make_error("the audit of the replay reached {}", outcome.detail);
+  ReplayAudit audit = observer.take_audit();
+  if (!audit.gap && outcome.end == ReplayEnd::LimitExceeded)
+    audit.gap = {ResourceKind::Limit, outcome.detail};
+  if (audit.library_paths.empty()) return audit;
+  if (!can_load_libraries_) can_load_libraries_ = can_load_libraries(replicas_.get_spec());
+  if (!*can_load_libraries_) audit.library_paths.clear();
+  return audit;
 }
 
 bool ReplicaBackend::is_only_caller(const CallFrame& caller, const CallFrame& callee) {

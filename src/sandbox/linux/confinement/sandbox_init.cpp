@@ -26,6 +26,7 @@ constexpr std::size_t kDescriptorCount = 4;
 constexpr ByteView kTcpSocketRequest = "t";
 constexpr ByteView kUdpSocketRequest = "u";
 constexpr ByteView kStubRecordingRequest = "r";
+constexpr std::size_t kMaxTextBytes = std::size_t{64} << 10;
 
 // All replicas get these variables, so that traced and native replays run the same instructions.
 // The tunables select glibc's SSE2 routines, which the tracer can decode.
@@ -111,20 +112,15 @@ Bytes encode_text(ByteView text) {
 Result<Bytes> receive_text(int channel) {
   TOCSIN_ASSIGN_OR_RETURN(header, receive_exactly(channel, sizeof(std::uint32_t)));
   const std::size_t length = load_big_endian<std::uint32_t>(header);
-  if (length > StubServer::kMaxRecordedBytes)
-    return make_error("text length={} is invalid", length);
+  if (length > kMaxTextBytes) return make_error("text length={} is invalid", length);
   return length == 0 ? Bytes() : receive_exactly(channel, length);
 }
 
-// An empty text ends the list of refused words.
 Result<> send_stub_recording(int channel, StubServer& stubs) {
-  std::vector<Bytes> words;
-  while (true) {
-    TOCSIN_ASSIGN_OR_RETURN(word, receive_text(channel));
-    if (word.empty()) break;
-    words.push_back(std::move(word));
-  }
-  return send_all(channel, "+" + encode_text(stubs.restart_recording(std::move(words))));
+  const Result<Bytes> is_failing = receive_exactly(channel, 1);
+  TOCSIN_RETURN_IF_ERROR(is_failing);
+  return send_all(channel,
+                  "+" + encode_text(stubs.restart_recording(is_failing->starts_with('1'))));
 }
 
 // The init process is traced, so the exit of an orphan can stop it before it answers.
@@ -228,12 +224,10 @@ Result<std::vector<FileDescriptor>> request_client_sockets(int channel, int init
   return sockets;
 }
 
-Result<Bytes> exchange_stub_recording(const ReplayDescriptors& descriptors,
-                                      const std::vector<Bytes>& refused_words) {
+Result<Bytes> exchange_stub_recording(const ReplayDescriptors& descriptors, bool is_failing) {
   const int channel = descriptors.init_channel;
-  Bytes request(kStubRecordingRequest);
-  for (const Bytes& word : refused_words) request += encode_text(word);
-  TOCSIN_RETURN_IF_ERROR(send_all(channel, request + encode_text("")));
+  TOCSIN_RETURN_IF_ERROR(
+      send_all(channel, Bytes(kStubRecordingRequest) + (is_failing ? '1' : '0')));
   wait_for_init(channel, descriptors.init_process_id);
   TOCSIN_RETURN_IF_ERROR(receive_init_status(channel));
   return receive_text(channel);

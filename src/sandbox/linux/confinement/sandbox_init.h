@@ -39,6 +39,6 @@ struct ReplayDescriptors {
                                                                          Protocol protocol);
 // Blocks for the result of StubServer::restart_recording, while a replica runs.
 [[nodiscard]] Result<Bytes> exchange_stub_recording(const ReplayDescriptors& descriptors,
-                                                    const std::vector<Bytes>& refused_words);
+                                                    bool is_failing);
 
 }  // namespace tocsin

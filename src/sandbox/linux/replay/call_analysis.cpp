@@ -42,11 +42,6 @@ std::vector<std::string> read_string_array(int task_id, std::uint64_t address) {
 
 // Whether standard input is a network socket without unread bytes, as under inetd. The service can
 // still write to the other end of a Unix socket.
-bool has_drained_connection(int task_id, int process_id) {
-  const FileDescriptor input = duplicate_task_descriptor(task_id, process_id, 0);
-  return get_socket_protocol(input.get()) && count_pipe_bytes(input.get()) == 0;
-}
-
 std::string find_caller_code_location(StackUnwinder& unwinder, int task_id,
                                       const Registers& registers, const ModuleMap& modules,
                                       std::size_t static_skip_count,
@@ -79,27 +74,6 @@ std::optional<ObservedExec> read_exec_call(int task_id, const Registers& registe
     call.path = read_task_link(task_id, fmt::format("fd/{}", static_cast<int>(arguments[0])));
   }
   return call;
-}
-
-void read_helper_input(int task_id, int process_id, const Registers& registers,
-                       ObservedExec& call) {
-  constexpr std::size_t kMaxWordCount = 32;
-  const std::uint64_t address = registers.orig_rax == SYS_execveat ? registers.r10 : registers.rdx;
-  call.environment = read_string_array(task_id, address);
-  const Path directory = fmt::format("/proc/{}", task_id);
-  const unsigned mode = read_file_metadata(directory / "fd/0").mode;
-  call.has_input_stream = mode != 0 && !S_ISCHR(mode) &&
-                          !(S_ISSOCK(mode) && has_drained_connection(task_id, process_id));
-  std::size_t word_count = 0;
-  for (const std::string& argument : call.arguments) {
-    for (const Path word : split_words(argument, " <='\"")) {
-      if (++word_count > kMaxWordCount) return;
-      const Path path = directory / (word.is_absolute() ? "root" : "cwd") / word.relative_path();
-      const FileMetadata metadata = read_file_metadata(path);
-      call.has_input_stream |=
-          S_ISREG(metadata.mode) && metadata.size_bytes > 0 && is_on_writable_mount(path);
-    }
-  }
 }
 
 std::string read_base_directory(int task_id, const Registers& registers, bool has_descriptor) {

@@ -12,8 +12,6 @@ namespace tocsin {
 
 // Returns std::nullopt unless the syscall is execve or execveat. `code_location` is left empty.
 [[nodiscard]] std::optional<ObservedExec> read_exec_call(int task_id, const Registers& registers);
-// Sets ObservedExec::environment and has_input_stream.
-void read_helper_input(int task_id, int process_id, const Registers& registers, ObservedExec& call);
 
 // Returns the directory from which the syscall resolves a relative path. With has_descriptor, its
 // first argument can name one.

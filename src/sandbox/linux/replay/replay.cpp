@@ -74,14 +74,12 @@ class Replay final : public InputSource {
       if (handler_ != nullptr || assumed_program_) checkpoint_->note_external_writes();
     }
     const ReplayConditions& conditions = options_.conditions;
-    if (conditions.records_stub_requests) {
+    if (has_stubs())
       TOCSIN_RETURN_IF_ERROR(
-          exchange_stub_recording(sandbox_.get_descriptors(), conditions.refused_stub_words));
-    }
+          exchange_stub_recording(sandbox_.get_descriptors(), conditions.fails_stubs));
     // A checkpoint restores neither a closed connection to a stub nor unread helper output.
-    if (checkpoint_ != nullptr &&
-        (!conditions.refused_stub_words.empty() || !conditions.helper_output.empty() ||
-         conditions.is_client_remote))
+    if (checkpoint_ != nullptr && (conditions.fails_stubs || !conditions.helper_output.empty() ||
+                                   conditions.is_client_remote))
       checkpoint_->invalidate();
     TOCSIN_RETURN_IF_ERROR(feeder_.start_first_step());
     for (const int task_id : frozen_ids) {
@@ -92,9 +90,9 @@ class Replay final : public InputSource {
   }
 
   Result<ReplayOutcome> complete_outcome() {
-    if (options_.conditions.records_stub_requests) {
-      TOCSIN_ASSIGN_OR_RETURN(requests, exchange_stub_recording(sandbox_.get_descriptors(), {}));
-      outcome_->stub_requests = std::move(requests);
+    if (has_stubs()) {
+      TOCSIN_ASSIGN_OR_RETURN(endpoint, exchange_stub_recording(sandbox_.get_descriptors(), false));
+      outcome_->used_stub = std::move(endpoint);
     }
     // The out-of-memory killer may have ended the process that would have shown a violation.
     if (outcome_->end == ReplayEnd::Completed &&
@@ -165,6 +163,10 @@ class Replay final : public InputSource {
     std::size_t previous = 0;
     std::size_t current = 0;
   };
+
+  [[nodiscard]] bool has_stubs() const {
+    return !sandbox_.get_context().spec.settings.backend_stubs.empty();
+  }
 
   void run_iteration() {
     pollfd client = feeder_.get_poll_entry();

@@ -1,6 +1,7 @@
 #include "sandbox/linux/replay/violation_monitor.h"
 
 #include <fmt/format.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 
 #include <climits>
@@ -43,6 +44,15 @@ bool can_read_file(const EmulatedCredentials& credentials, const ReplicaFile& fi
                                         groups.size() * sizeof(std::uint32_t));
   groups.push_back(credentials.group_ids[1]);
   return file.reader_group_id != 0 && std::ranges::count(groups, file.reader_group_id) > 0;
+}
+
+// True unless the task's standard output is a device, or is still that of the service's first task.
+bool has_captured_output(int task_id, const TaskTable& tasks) {
+  const unsigned mode = read_file_metadata(Path(fmt::format("/proc/{}/fd/1", task_id))).mode;
+  const int first_task_id = tasks.get_tasks().begin()->first;
+  return mode != 0 && !S_ISCHR(mode) &&
+         (first_task_id == task_id ||
+          read_task_link(task_id, "fd/1") != read_task_link(first_task_id, "fd/1"));
 }
 
 // Never blocks: a short write to a descriptor that is ready needs no reader.
@@ -117,17 +127,8 @@ void ViolationMonitor::handle_unlisted_program(int task_id, const Registers& reg
                                                      : helpers_.mark_result_unknown();
   }
   call.is_skipped = true;
-  if (detail_ == Detail::Full) {
-    read_helper_input(task_id, sandbox_.get_tasks().get_tasks().at(task_id).process_id, registers,
-                      call);
-    const std::string text = fmt::format("{}", fmt::join(call.environment, "\n"));
-    total_environment_bytes_ += text.size() + call.environment.size() * sizeof(std::string);
-    if (total_environment_bytes_ > kMaxTotalEnvironmentBytes)
-      call.environment = std::vector{std::to_string(std::hash<std::string>()(text))};
-  }
-  if (!conditions_.absent_program_name.empty() &&
-      Path(call.path).filename() == conditions_.absent_program_name)
-    return skip_syscall(task_id, registers, -ENOENT);
+  call.has_captured_output = has_captured_output(task_id, sandbox_.get_tasks());
+  if (conditions_.lacks_helpers) return skip_syscall(task_id, registers, -ENOENT);
   skip_program(task_id, registers);
 }
 

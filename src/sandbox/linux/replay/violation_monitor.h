@@ -17,7 +17,6 @@ class ViolationMonitor {
  public:
   static constexpr std::size_t kMaxExecCallCount = 4096;
   static constexpr std::size_t kMaxTotalExecBytes = std::size_t{16} << 20;
-  static constexpr std::size_t kMaxTotalEnvironmentBytes = std::size_t{1} << 20;
 
   // OutcomeOnly omits the call stacks of exec calls and the memory inspection of crashes.
   enum class Detail : std::uint8_t { Full, OutcomeOnly };
@@ -59,7 +58,6 @@ class ViolationMonitor {
   std::size_t skipped_program_count_ = 0;
   std::vector<ObservedExec> exec_calls_;
   std::size_t total_exec_bytes_ = 0;
-  std::size_t total_environment_bytes_ = 0;
   std::uint64_t shared_bytes_ = 0;
   bool has_service_sent_kill_ = false;
   bool was_killed_from_outside_ = false;

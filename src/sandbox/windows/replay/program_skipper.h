@@ -18,6 +18,10 @@ class ProgramSkipper {
   void set_conditions(ReplayConditions conditions, Bytes input);
   // `thread` is at the entry of CreateProcessInternalW. Returns false if the call must fail.
   [[nodiscard]] bool skip_program(const std::string& path, StoppedThread& thread);
+  // For the same thread: whether the program's standard output would be a pipe.
+  [[nodiscard]] bool has_output_pipe(const StoppedThread& thread) const {
+    return query_pipe_access(find_output_handle(thread)) != 0;
+  }
   // For a blocked replica, which may be reading a pipe whose write end it still holds: writes a
   // line for one program that was skipped without output. Returns whether the replica may continue.
   [[nodiscard]] bool write_pending_output();

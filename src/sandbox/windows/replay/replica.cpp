@@ -88,7 +88,7 @@ Result<FileDescriptor> Replica::connect_socket(std::size_t listener_index,
 
 void Replica::set_conditions(const ReplayConditions& conditions, Bytes input) {
   const auto lock = lock_state();
-  std::ignore = stubs_.restart_recording(conditions.refused_stub_words);
+  std::ignore = stubs_.restart_recording(conditions.fails_stubs);
   program_skipper_.set_conditions(conditions, std::move(input));
 }
 
@@ -213,6 +213,7 @@ bool Replica::handle_exec(const ObservedExec& call, StoppedThread& thread) {
   ObservedExec& recorded = events_.exec_calls.emplace_back(call);
   if (const Path directory = get_original_path(*slot_, call.base_directory); !directory.empty())
     recorded.base_directory = directory.generic_string();
+  recorded.has_captured_output = program_skipper_.has_output_pipe(thread);
   recorded.is_skipped = is_ready_ && program_skipper_.skip_program(call.path, thread);
   return recorded.is_skipped;
 }

@@ -1,9 +1,13 @@
 // No bug: the helper always prints a line of over PREFIX_BYTES.
 #include "../checks/serial_main.h"
 
+#ifndef HELPER
+#define HELPER "sha256sum /etc/passwd"
+#endif
+
 NOINLINE static void handle_request(int connection, const char* line, int length) {
   char output[128], system_name[128] = "";
-  FILE* helper = popen("sha256sum /etc/passwd", "r");
+  FILE* helper = popen(HELPER, "r");
   size_t output_length = fread(output, 1, sizeof output, helper);
   if (pclose(helper) != 0) return (void)dprintf(connection, "ERROR\n");
   memcpy(system_name, output + PREFIX_BYTES,

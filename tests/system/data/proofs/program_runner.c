@@ -171,6 +171,8 @@ NOINLINE static int print_label(const char* text) {
 
 static int is_enabled_by_data(void) { return fgetc(fopen(DATA_PATH, "r")) == 'y'; }
 
+static int has_enabling_data(void) { return access(DATA_PATH, R_OK) == 0 && is_enabled_by_data(); }
+
 static void handle_request(int connection, const char* line, int length) {
   static int is_local;
   if (strncmp(line, "PROXY ", 6) == 0) {

@@ -1,0 +1,122 @@
+#include "agent/verdict_ledger.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "platform/clock.h"
+
+namespace tocsin {
+namespace {
+
+// The overlay retries sooner, unless it has dropped the alert because a filter covers it.
+constexpr Duration kMaxRetryDelay = std::chrono::minutes(5);
+
+}  // namespace
+
+std::string_view get_state_name(fleet_wire::AlertState state) {
+  constexpr std::array<std::string_view, fleet_wire::AlertState_ARRAYSIZE> kNames = {
+      "none", "patched", "not_reproduced", "inconclusive", "unverifiable"};
+  return fleet_wire::AlertState_IsValid(state) ? kNames.at(state) : kNames.front();
+}
+
+// A declaration is stored as a NonReproductionMark under this ID.
+BuildId VerdictLedger::get_declaration_id() const {
+  return {compute_sha256("declared patched\n" + Bytes(build_id_.as_bytes())).bytes};
+}
+
+void VerdictLedger::set_replicas(const BuildId& build_id, OpaqueReplicaSpec spec) {
+  for (Entry& entry : std::exchange(entries_, {})) {
+    if (entry.result.verdict == Verdict::Inconclusive || build_id == build_id_) continue;
+    context_.events.write_event("alert_unproven",
+                                {{"service", service_},
+                                 {"alert_id", entry.alert_id.to_hex()},
+                                 {"state", get_state_name(fleet_wire::NO_ALERT)}});
+  }
+  spec_ = std::move(spec);
+  if (std::exchange(build_id_, build_id) == build_id) return;
+  package_version_ = {};
+  const auto alert_ids = context_.store.get_reader()
+                             .list_non_reproducing_alerts(get_declaration_id())
+                             .value_or(std::vector<AlertId>());
+  declared_alert_ids_ = {alert_ids.begin(), alert_ids.end()};
+}
+
+void VerdictLedger::record_verdict(const AlertId& alert_id, const CheckResult& result) {
+  const auto previous = std::ranges::find(entries_, alert_id, &Entry::alert_id);
+  const bool is_repeated = previous != entries_.end() && previous->result.verdict == result.verdict;
+  if (previous != entries_.end()) {
+    if (result.verdict == Verdict::Inconclusive && !is_repeated) return;
+    entries_.erase(previous);
+  }
+  if (result.verdict == Verdict::Verified) return;
+  if (entries_.size() == kMaxEntryCount) {
+    entries_.erase(std::ranges::min_element(
+        entries_, {}, [this](const Entry& entry) { return get_state(entry); }));
+  }
+  entries_.push_back({alert_id, result, get_current_time()});
+  if (is_repeated || result.verdict == Verdict::Inconclusive) return;
+  write_state_event(entries_.back());
+  if (!package_version_.valid())
+    package_version_ = std::async([spec = spec_] { return find_package_version(spec); }).share();
+}
+
+void VerdictLedger::write_state_event(const Entry& entry) {
+  context_.events.write_event("alert_unproven", {{"service", service_},
+                                                 {"alert_id", entry.alert_id.to_hex()},
+                                                 {"build_id", build_id_.to_hex()},
+                                                 {"state", get_state_name(get_state(entry))},
+                                                 {"description", entry.result.description}});
+}
+
+Result<> VerdictLedger::declare_patched(bool is_patched, AsyncStore::CommitHandler handler) {
+  std::set<AlertId> alert_ids = is_patched ? declared_alert_ids_ : std::set<AlertId>();
+  StoreTransaction writes;
+  if (is_patched) {
+    for (const Entry& entry : entries_) {
+      if (entry.result.verdict == Verdict::Inconclusive) continue;
+      alert_ids.insert(entry.alert_id);
+      writes.emplace_back(NonReproductionMark{entry.alert_id, get_declaration_id()});
+    }
+    if (writes.empty())
+      return make_error("service={} has no refuted or unverifiable alert on this build", service_);
+  } else {
+    for (const AlertId& alert_id : declared_alert_ids_)
+      writes.emplace_back(MarkRemoval{alert_id, get_declaration_id()});
+  }
+  TOCSIN_RETURN_IF_ERROR(context_.store.submit_transaction(std::move(writes), std::move(handler)));
+  declared_alert_ids_.swap(alert_ids);
+  for (const Entry& entry : entries_) {
+    if (alert_ids.contains(entry.alert_id) != declared_alert_ids_.contains(entry.alert_id))
+      write_state_event(entry);
+  }
+  return {};
+}
+
+fleet_wire::AlertState VerdictLedger::get_state(const Entry& entry) const {
+  if (declared_alert_ids_.contains(entry.alert_id)) return fleet_wire::PATCHED;
+  if (entry.result.verdict == Verdict::Refuted) return fleet_wire::NOT_REPRODUCED;
+  if (entry.result.verdict == Verdict::Unverifiable) return fleet_wire::UNVERIFIABLE;
+  return get_current_time() < entry.time + kMaxRetryDelay ? fleet_wire::INCONCLUSIVE
+                                                          : fleet_wire::NO_ALERT;
+}
+
+fleet_wire::AlertState VerdictLedger::get_state() const {
+  fleet_wire::AlertState state = fleet_wire::NO_ALERT;
+  for (const Entry& entry : entries_) state = std::max(state, get_state(entry));
+  return state;
+}
+
+std::string VerdictLedger::describe_state(fleet_wire::AlertState state) const {
+  const auto latest = std::find_if(entries_.rbegin(), entries_.rend(),
+                                   [&](const Entry& entry) { return get_state(entry) == state; });
+  if (state == fleet_wire::NO_ALERT || latest == entries_.rend()) return {};
+  return fmt::format("alert={}: {}", latest->alert_id.to_hex(), latest->result.description);
+}
+
+std::string VerdictLedger::get_package_version() const {
+  const bool is_ready = package_version_.valid() &&
+                        package_version_.wait_for(Duration::zero()) != std::future_status::timeout;
+  return is_ready ? package_version_.get() : "";
+}
+
+}  // namespace tocsin

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <deque>
+#include <future>
+#include <set>
+
+#include "agent/host_context.h"
+#include "agent/self_report.pb.h"
+#include "verifier/package_version.h"
+#include "verifier/verdict.h"
+
+namespace tocsin {
+
+// The alerts that the present replicas of one service have not proved. Not thread-safe.
+// Invariants:
+// - No verdict makes a build "patched". Only an operator's declaration does, and it covers only the
+//   alerts that had a verdict then.
+// - At most kMaxEntryCount alerts are kept. An unverifiable one outlasts the refuted ones.
+class VerdictLedger {
+ public:
+  static constexpr std::size_t kMaxEntryCount = 256;
+
+  struct Entry {
+    AlertId alert_id;
+    CheckResult result;
+    TimePoint time;
+  };
+
+  VerdictLedger(const HostContext& context, std::string service)
+      : context_(context), service_(std::move(service)) {}
+
+  // Call it whenever the replicas have changed. Every alert is then checked again.
+  void set_replicas(const BuildId& build_id, OpaqueReplicaSpec spec);
+  void record_verdict(const AlertId& alert_id, const CheckResult& result);
+
+  // Declares that the build has none of the bugs of these alerts, or withdraws every declaration.
+  // `handler` reports whether that is durable.
+  [[nodiscard]] Result<> declare_patched(bool is_patched, AsyncStore::CommitHandler handler);
+
+  [[nodiscard]] const std::deque<Entry>& get_entries() const { return entries_; }  // Oldest first.
+  [[nodiscard]] fleet_wire::AlertState get_state(const Entry& entry) const;
+  // The most urgent state of any alert.
+  [[nodiscard]] fleet_wire::AlertState get_state() const;
+  // Describes the latest alert in that state, or returns an empty string.
+  [[nodiscard]] std::string describe_state(fleet_wire::AlertState state) const;
+  // Empty until an alert has a verdict here and the package database has been read.
+  [[nodiscard]] std::string get_package_version() const;
+
+ private:
+  [[nodiscard]] BuildId get_declaration_id() const;
+  void write_state_event(const Entry& entry);
+
+  HostContext context_;
+  std::string service_;
+  BuildId build_id_;
+  OpaqueReplicaSpec spec_;
+  std::deque<Entry> entries_;
+  std::set<AlertId> declared_alert_ids_;
+  std::shared_future<std::string> package_version_;
+};
+
+// "not_reproduced" and the like; "none" for NO_ALERT.
+[[nodiscard]] std::string_view get_state_name(fleet_wire::AlertState state);
+
+}  // namespace tocsin

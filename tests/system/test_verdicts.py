@@ -1,0 +1,288 @@
+"""A verdict claims no more than the replay showed, in status, `fleet status` and the report."""
+
+import contextlib
+import signal
+import socketserver
+import subprocess
+import threading
+
+import pytest
+
+from harness.cluster import TOY_DIRECTORY, wait_until
+from tests.system import freight
+from tests.system.alerts import BUFFER_OVERFLOW, FUNCTION_ARGUMENT
+from tests.system.execution_filters import wait_for_coverage, wait_for_service
+from tests.system.freight import FREIGHT
+from tests.system.test_check_accuracy import compile_toy, open_connection, run_session, send_trigger
+from tests.system.test_fleet_status import read_host_states
+from tests.system.test_proofs import SOURCE_DIRECTORY, STUB, TRIGGERS, submit_alert
+from tests.system.test_proofs import data_path, start_hosts, start_toy  # noqa: F401
+
+# flake8: noqa: F811
+OVERFLOW = TRIGGERS["copy_label"]
+ALERT_TYPES = {"copy_label": BUFFER_OVERFLOW, "print_label": FUNCTION_ARGUMENT}
+
+
+@contextlib.contextmanager
+def serve_back_end(listed_lines):
+    """Yield the compiler flag and the settings for a back end that accepts `listed_lines`."""
+
+    class Handler(socketserver.StreamRequestHandler):
+        def handle(self):
+            self.wfile.write(b"YES\n" if self.rfile.readline().strip() in listed_lines else b"NO\n")
+
+    with socketserver.TCPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+        port = server.server_address[1]
+        stub = {**STUB, "endpoint": f"127.0.0.1:{port}"}
+        yield f"-DBACKEND_PORT={port}", {"backend_stubs": [stub]}
+        server.shutdown()
+
+
+def list_filter_states(host):
+    return sorted(entry["state"] for entry in host.query("filter", "list"))
+
+
+def restart_agent(host):
+    host.stop(signal.SIGTERM)
+    host.start()
+    host.wait_until_serving()
+
+
+@pytest.mark.parametrize(
+    "condition, expected",
+    [
+        ("!access(DATA_PATH,R_OK)", 'lacks file="{}"'),
+        ('creat(DATA_PATH".new",0600)>=0', 'lacks file="{.parent}'),
+        ("is_listed_by_backend(line)", 'lacks back_end="127.0.0.1:7100"'),
+        ("!is_listed_by_helper(line)&&0", 'lacks helper="/usr/bin/grep"'),
+        ("syscall(SYS_pidfd_open,getpid(),0)>=0", 'lacks system_call="pidfd_open"'),
+    ],
+    ids=["file", "directory", "back_end", "helper", "system_call"],
+)
+def test_replay_that_lacks_a_resource_refutes_nothing(start_toy, data_path, condition, expected):
+    (host,) = start_toy("program_runner.c", f"-DCONDITION={condition} -DACTION=copy_label(line)")
+    expected = expected.format(data_path)
+    output = submit_alert(host, OVERFLOW, BUFFER_OVERFLOW)
+    assert "unverifiable" in output and expected in output
+    status = host.get_status()
+    assert status["services"][0]["alert_state"] == "unverifiable"
+    assert any(expected in warning for warning in status["warnings"])
+
+
+def test_file_that_the_host_lacks_too_leaves_a_refutation(start_toy):
+    flags = '-DCONDITION=!access(DATA_PATH".absent",R_OK) -DACTION=copy_label(line)'
+    (host,) = start_toy("program_runner.c", flags)
+    assert "refuted" in submit_alert(host, OVERFLOW, BUFFER_OVERFLOW)
+    assert host.get_status()["warnings"] == []
+
+
+def test_unverifiable_alert_is_checked_again_when_the_replica_gets_its_file(
+    create_cluster, tmp_path, data_path
+):
+    flags = f'-DDATA_PATH="{data_path}" -DCONDITION=has_enabling_data() -DACTION=copy_label(line)'
+    program_path = compile_toy(str(SOURCE_DIRECTORY / "program_runner.c"), tmp_path, flags)
+    data_path.write_text("yes")
+    seed = f'replica.seed_data = [{{ source = "{data_path}", destination = "{data_path}" }}]\n'
+    origin, host = cluster = create_cluster(2)
+    for member in cluster:
+        command = [str(program_path), "{port}"]
+        member.add_service(name="toy", listen=member.listen, framing="line", command=command)
+    origin.append_config(seed)
+    cluster.start()
+    assert "verified" in submit_alert(origin, OVERFLOW, BUFFER_OVERFLOW)
+    wait_for_service(host, lambda status: status["alert_state"] == "unverifiable")
+    origin.wait_for_filter_count()
+
+    assert host.get_status()["overlay"]["penalty_count"] == 0
+    for asked_host in cluster:
+        assert read_host_states(asked_host)["host-1"] == ["exposed", "unverifiable", "warning"]
+    (build,) = origin.query("fleet", "status")["builds"]
+    assert (build["state"], build["lacks"]) == ("unverifiable", "file")
+    report = origin.query("report", "--fleet", "-o", tmp_path / "report.html")
+    assert [entry["state"] for entry in report["hosts"]] == ["protected", "unverifiable"]
+    assert "host-1" in (tmp_path / "report.html").read_text().split("Hosts to investigate")[1]
+
+    host.append_config(seed)
+    host.run("config", "reload")
+    wait_for_coverage(host)
+    assert host.get_status()["warnings"] == []
+
+
+def test_status_warns_until_an_inconclusive_alert_has_a_verdict(create_cluster, tmp_path):
+    origin, host = cluster = create_cluster(2)
+    origin.add_toy(FREIGHT)
+    host.add_toy(FREIGHT, replica={"startup_timeout": "1ms"})
+    cluster.start()
+    (tmp_path / "alert").write_bytes(freight.VALID_ALERT)
+    origin.run("alert", "submit", tmp_path / "alert")
+    host.wait_for_status(lambda status: "has no verdict yet" in "".join(status["warnings"]))
+    host.config_path.write_text(host.config_path.read_text().replace('"1ms"', '"30s"'))
+    host.run("config", "reload")
+    host.wait_for_filter_count()
+    host.wait_for_status(lambda status: status["warnings"] == [])
+
+
+def test_only_an_operator_declares_a_build_patched(create_cluster, tmp_path):
+    vulnerable, patched, enlarged, _ = cluster = create_cluster(4)
+    vulnerable.add_toy(FREIGHT)
+    patched.add_toy(FREIGHT, patched=True)
+    enlarged.add_toy(FREIGHT, command=[str(TOY_DIRECTORY / "freightd-large"), "{port}"])
+    cluster.start()
+    (tmp_path / "alert").write_bytes(freight.VALID_ALERT)
+    vulnerable.run("alert", "submit", tmp_path / "alert")
+    vulnerable.wait_for_filter_count()
+    for host in (patched, enlarged):
+        wait_for_service(host, lambda status: status["alert_state"] == "not_reproduced")
+
+    def assert_states(*expected):
+        for host in cluster:
+            assert list(read_host_states(host).values()) == [[state] for state in expected]
+        report = enlarged.query("report", "--fleet", "-o", tmp_path / "report.html")
+        assert [entry["state"] for entry in report["hosts"]] == [*expected[:3], "no_service"]
+        assert "Hosts to investigate" not in (tmp_path / "report.html").read_text()
+
+    def declare_patched(host, *options, build_host=None):
+        build_id = (build_host or host).get_service_status()["build_id"][:8]
+        arguments = ["service", "declare-patched", "freight", "--build", build_id, *options]
+        return host.run(*arguments, check=False)
+
+    assert_states("protected", "not_reproduced", "not_reproduced", "no_filter")
+    build_ids = {host.get_service_status()["build_id"][:8] for host in (patched, enlarged)}
+    assert {row["build"] for row in patched.query("fleet", "status")["builds"]} == build_ids
+
+    assert "proven bug" in declare_patched(vulnerable).stderr
+    assert "runs build=" in declare_patched(enlarged, build_host=patched).stderr
+    assert declare_patched(patched).returncode == 0
+    restart_agent(patched)
+    wait_for_service(patched, lambda status: status["alert_state"] == "patched")
+    assert_states("protected", "patched", "not_reproduced", "no_filter")
+
+    assert declare_patched(patched, "--undo").returncode == 0
+    assert patched.get_service_status()["alert_state"] == "not_reproduced"
+
+
+def test_declaration_covers_no_later_alert(start_toy):
+    flags = "-DCONDITION=!access(DATA_PATH,R_OK) -DACTION=copy_label(line)"
+    (host,) = start_toy("program_runner.c", flags)
+    submit_alert(host, OVERFLOW, BUFFER_OVERFLOW)
+    host.run("service", "declare-patched", "toy", "--build", host.get_service_status()["build_id"])
+    assert host.get_status()["warnings"] == []
+    submit_alert(host, OVERFLOW * 2, BUFFER_OVERFLOW)
+    assert host.get_service_status()["alert_state"] == "unverifiable"
+
+
+def test_status_names_the_package_of_a_build_that_does_not_reproduce(start_hosts):
+    source = "import socket, sys\n"
+    source += "listener = socket.create_server(('127.0.0.1', int(sys.argv[1])))\n"
+    source += "while True: listener.accept()[0].close()"
+    (host,) = start_hosts(["/usr/bin/python3", "-I", "-S", "-c", source])
+    submit_alert(host, OVERFLOW, BUFFER_OVERFLOW)
+    name, version = wait_until(lambda: host.get_service_status()["package_version"]).split()
+    query = ["dpkg-query", "--showformat", "${Version}", "--show", name]
+    assert name.startswith("python3") and subprocess.check_output(query, text=True) == version
+
+
+def test_failed_service_test_ends_can_verify_until_one_passes(start_toy, data_path):
+    data_path.write_text("yes")
+    (host,) = start_toy("program_runner.c", "-DCONDITION=has_enabling_data() -DACTION=0")
+    assert run_session(host.port, b"crate") == [b"EXIT 0"]
+    assert host.run("service", "test", "toy", "--recent", check=False).returncode != 0
+    restart_agent(host)
+    wait_for_service(host, lambda status: status["worker_count"] and status["running"])
+    status = host.get_status()
+    assert not status["services"][0]["can_verify"]
+    assert any("service test toy` failed" in warning for warning in status["warnings"])
+    assert "cannot_verify" in read_host_states(host)["host-0"]
+
+    data_path.unlink()
+    assert run_session(host.port, b"crate") == [b"REFUSED"]
+    host.run("service", "test", "toy", "--recent")
+    assert host.get_service_status()["can_verify"]
+
+
+def test_low_replay_fidelity_ends_can_verify(start_toy, data_path):
+    data_path.write_text("yes")
+    flags = "-DCONDITION=has_enabling_data() -DACTION=0"
+    (host,) = start_toy("program_runner.c", flags, shadow_share=1.0)
+
+    def has_lost_verification():
+        assert run_session(host.port, b"crate") == [b"EXIT 0"]
+        return not host.get_service_status()["can_verify"]
+
+    wait_until(has_lost_verification)
+    assert "low replay fidelity" in host.get_service_status()["verification_error"]
+
+
+@pytest.mark.parametrize("action", TRIGGERS)
+@pytest.mark.parametrize("condition", ["is_listed_by_backend", "is_listed_by_helper"])
+def test_proof_behind_a_substitute_blocks_input_only_after_a_live_violation(
+    start_toy, data_path, condition, action
+):
+    trigger = TRIGGERS[action]
+    listed_lines = []
+    with serve_back_end(listed_lines) as (flag, replica):
+        flags = f"{flag} -DCONDITION={condition}(line) -DACTION={action}(line)"
+        sender, host = start_toy("program_runner.c", flags, host_count=2, replica=replica)
+        assert "contained" in submit_alert(sender, trigger, ALERT_TYPES[action])
+        wait_for_coverage(host)
+        restart_agent(host)
+        wait_for_service(host, lambda status: status["can_verify"] and status["covered_filter_count"])
+        assert list_filter_states(host) == ["contained"]
+        assert read_host_states(sender)["host-1"] == ["contained"]
+        assert run_session(host.port, trigger) == [b"REFUSED"]
+        assert host.get_service_status()["guard"]["screened_frame_count"] == 0
+
+        listed_lines.append(trigger)
+        data_path.write_bytes(trigger)
+        with open_connection(host.port) as connection:
+            connection.sendall(trigger + b"\n")
+            wait_until(lambda: host.read_events("filter_confirmed"))
+        assert host.get_service_status()["execution_hit_count"] == 1
+        host.wait_until_serving()
+        wait_for_coverage(host)
+        send_trigger(host, trigger)
+        wait_until(lambda: host.read_events("input_blocked"))
+        assert host.get_service_status()["execution_hit_count"] == 1
+        assert (list_filter_states(sender), list_filter_states(host)) == (["contained"], ["enforced"])
+
+
+def test_proof_that_survives_the_failure_of_a_stub_blocks_input(start_toy):
+    flags = "-DCONDITION=is_listed_by_backend(line)+1 -DACTION=copy_label(line)"
+    (host,) = start_toy("program_runner.c", flags, replica={"backend_stubs": [STUB]})
+    assert "verified" in submit_alert(host, OVERFLOW, BUFFER_OVERFLOW)
+    wait_for_coverage(host)
+    assert list_filter_states(host) == ["enforced"]
+
+
+@pytest.mark.parametrize("prefix_bytes", [0, 66, 100])
+def test_overflow_by_the_missing_output_of_a_helper_blocks_no_input(
+    start_toy, tmp_path, prefix_bytes
+):
+    helper_path = tmp_path / "describe"
+    helper_path.write_text(f"#!/bin/sh\necho {'x' * 110}\n")
+    helper_path.chmod(0o755)
+    flags = f'-D_FORTIFY_SOURCE=2 -DPREFIX_BYTES={prefix_bytes} -DHELPER="{helper_path}"'
+    (host,) = start_toy("helper_output.c", flags)
+    assert "contained" in submit_alert(host, b"TRACK 7", BUFFER_OVERFLOW)
+    host.wait_for_filter_count()
+    assert run_session(host.port, b"TRACK 7") == [b"OK " + b"x" * (110 - prefix_bytes)]
+
+
+@pytest.mark.parametrize("is_listed", [False, True])
+def test_screening_leaves_a_bug_behind_a_stub_to_its_execution_filter(start_toy, is_listed):
+    with serve_back_end([OVERFLOW] if is_listed else []) as (flag, replica):
+        flags = f"{flag} -DCONDITION=length<99||is_listed_by_backend(line)"
+        flags += " -DACTION=(length<99?print_label:copy_label)(line)"
+        (host,) = start_toy("program_runner.c", flags, skip_screening="never", replica=replica)
+        send_trigger(host, TRIGGERS["print_label"])
+        wait_for_coverage(host)
+        if is_listed:
+            with open_connection(host.port) as connection:
+                connection.sendall(OVERFLOW + b"\n")
+                wait_until(lambda: host.read_events("filter_confirmed"))
+            assert host.get_service_status()["execution_hit_count"] == 1
+        else:
+            assert run_session(host.port, OVERFLOW) == [b"REFUSED"]
+            assert list_filter_states(host) == ["contained", "enforced"]
+        assert host.read_events("service_crashed") == []
