@@ -67,11 +67,12 @@ class AttachedFiltersTest : public FilterEnvironment {
     EXPECT_EQ(write_result.get(), kBlockingWriteBytes);
   }
 
-  [[nodiscard]] Bytes read_code(const Path& module) const {
+  [[nodiscard]] Bytes read_code(const Path& module, int process_id = 0) const {
+    if (process_id == 0) process_id = get_service_id();
     Bytes code;
-    for (const MemoryMapping& mapping : read_memory_mappings(get_service_id())) {
+    for (const MemoryMapping& mapping : read_memory_mappings(process_id)) {
       if (mapping.is_executable && get_module_name(mapping) == module.filename())
-        code += read_task_memory(get_service_id(), mapping.start, mapping.end - mapping.start);
+        code += read_task_memory(process_id, mapping.start, mapping.end - mapping.start);
     }
     return code;
   }
@@ -104,6 +105,27 @@ TEST_F(AttachedFiltersTest, checks_a_forked_child) {
   ASSERT_THAT(set_checks(program_checks_), IsEmpty());
   EXPECT_EQ(run_command("fork_and_copy", Bytes(100, 'B')), 0);
   EXPECT_EQ(run_command("fork_and_copy", Bytes(600, 'B')), SIGKILL);
+  EXPECT_EQ(wait_for_hit(), HitAction::EndedProcess);
+}
+
+TEST_F(AttachedFiltersTest, patches_the_workers_that_are_older_than_the_filter) {
+  const Bytes original_code = read_code(program_);
+  std::vector<int> worker_ids(8);
+  for (int& worker_id : worker_ids)
+    worker_id = static_cast<int>(run_command("fork_confined_child").value());
+  ASSERT_THAT(set_checks(program_checks_), IsEmpty());
+  for (const int worker_id : worker_ids) {
+    EXPECT_THAT(list_traced_threads(worker_id), ElementsAre(worker_id));
+    EXPECT_TRUE(read_code(program_, worker_id) != original_code);
+  }
+}
+
+TEST_F(AttachedFiltersTest, checks_the_init_process_of_a_container) {
+  ASSERT_THAT(set_checks(program_checks_), IsEmpty());
+  start_service({}, {"unshare", "--pid", "--fork", "--mount-proc"});
+  EXPECT_TRUE(run_command("stack_memcpy", "benign"));
+  EXPECT_THAT(list_traced_threads(get_service_id()), IsEmpty());
+  EXPECT_EQ(run_command("stack_memcpy", Bytes(600, 'B')), std::nullopt);
   EXPECT_EQ(wait_for_hit(), HitAction::EndedProcess);
 }
 

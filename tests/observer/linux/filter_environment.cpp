@@ -29,8 +29,10 @@ void FilterEnvironment::TearDown() {
   HookEnvironment::TearDown();
 }
 
-void FilterEnvironment::start_service(const std::vector<std::string>& seccomp_filters) {
-  std::vector<std::string> command = {program_, std::to_string(endpoint_.port), "0"};
+void FilterEnvironment::start_service(const std::vector<std::string>& seccomp_filters,
+                                      std::vector<std::string> wrapper) {
+  std::vector<std::string> command = std::move(wrapper);
+  command.insert(command.end(), {program_, std::to_string(endpoint_.port), "0"});
   command.insert(command.end(), seccomp_filters.begin(), seccomp_filters.end());
   service_.reset();
   service_ = start_in_cgroup(cgroup_directory_, command);

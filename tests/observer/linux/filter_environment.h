@@ -14,7 +14,8 @@ class FilterEnvironment : public HookEnvironment {
   void TearDown() override;
 
   // Neither waits for the process.
-  void start_service(const std::vector<std::string>& seccomp_filters = {});
+  void start_service(const std::vector<std::string>& seccomp_filters = {},
+                     std::vector<std::string> wrapper = {});
   void start_observer(bool has_build = true);
   void kill_observer();
 
