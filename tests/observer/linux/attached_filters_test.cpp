@@ -35,6 +35,11 @@ class AttachedFiltersTest : public FilterEnvironment {
   void wait_for_hold() const {
     ASSERT_TRUE(wait_until([&] { return read_task_state(get_service_id()) == 'T'; }));
   }
+  static void wait_for_accept(int process_id) {
+    ASSERT_TRUE(wait_until([&] {
+      return read_blocked_syscall(process_id).value_or(BlockedSyscall{}).number == SYS_accept4;
+    }));
+  }
   void wait_for_detach(int process_id) const {
     ASSERT_TRUE(wait_until([&] { return list_traced_threads(process_id).empty(); }));
   }
@@ -82,12 +87,12 @@ class AttachedFiltersTest : public FilterEnvironment {
 };
 
 TEST_F(AttachedFiltersTest, does_not_touch_the_service_without_a_filter) {
+  wait_for_accept(get_service_id());
   const int switch_count = read_status_number(get_service_id(), "voluntary_ctxt_switches");
   EXPECT_THAT(set_checks({}), IsEmpty());
   EXPECT_FALSE(is_hook_attached());
   EXPECT_THAT(list_traced_threads(get_service_id()), IsEmpty());
-  // The main thread may have been on its way back to accept.
-  EXPECT_LE(read_status_number(get_service_id(), "voluntary_ctxt_switches"), switch_count + 1);
+  EXPECT_EQ(read_status_number(get_service_id(), "voluntary_ctxt_switches"), switch_count);
   EXPECT_EQ(run_command("stack_memcpy", Bytes(600, 'B')), std::nullopt);
   EXPECT_EQ(service_->wait_for_exit(kTestTimeout), 128 + SIGSEGV);
 }
@@ -133,9 +138,7 @@ TEST_F(AttachedFiltersTest, checks_a_process_that_executes_its_updated_program) 
   ASSERT_THAT(set_checks(program_checks_), IsEmpty());
   replace_file(program_);
   EXPECT_EQ(run_command("execute_again", program_.string()), std::nullopt);
-  ASSERT_TRUE(wait_until([&] {
-    return read_blocked_syscall(get_service_id()).value_or(BlockedSyscall{}).number == SYS_accept4;
-  }));
+  wait_for_accept(get_service_id());
   expect_checked("stack_memcpy");
 }
 
@@ -220,9 +223,7 @@ TEST_F(AttachedFiltersTest, does_not_hold_the_same_program_outside_the_cgroup) {
   ASSERT_THAT(set_checks(program_checks_), IsEmpty());
   kill_observer();
   const ChildProcess other = start_in_cgroup(cgroup_root_ / "other", {program_, "0"});
-  EXPECT_TRUE(wait_until([&] {
-    return read_blocked_syscall(other.get_pid()).value_or(BlockedSyscall{}).number == SYS_accept4;
-  }));
+  wait_for_accept(other.get_pid());
 }
 
 TEST_F(AttachedFiltersTest, detaches_from_a_process_that_lacks_the_checked_code) {
@@ -316,7 +317,7 @@ TEST_F(AttachedFiltersTest, leaves_a_stopped_process_stopped_and_checks_it_when_
   service_->send_signal(SIGSTOP);
   wait_for_hold();
   ASSERT_THAT(set_checks(program_checks_), IsEmpty());
-  EXPECT_EQ(read_task_state(get_service_id()), 't');
+  ASSERT_TRUE(wait_until([&] { return read_task_state(get_service_id()) == 't'; }));
   service_->send_signal(SIGCONT);
   expect_checked("stack_memcpy");
 }
