@@ -100,19 +100,24 @@ std::map<BugId, std::string> FilterEnvironment::set_checks(
   }
 }
 
-ServiceEvent FilterEnvironment::receive_event() {
-  return require_value(receive_service_event(channel_.get()));
+std::optional<FilterReport> FilterEnvironment::receive_event() {
+  const ServiceEvent event = require_value(receive_service_event(channel_.get()));
+  if (const auto* report = std::get_if<FilterReport>(&event)) return *report;
+  if (const auto* hit = std::get_if<ExecutionFilterHit>(&event)) hits_.push(hit->action);
+  return std::nullopt;
 }
 
 FilterReport FilterEnvironment::wait_for_report() {
-  return std::get<FilterReport>(receive_event());
+  while (true) {
+    if (const auto report = receive_event()) return *report;
+  }
 }
 
 HitAction FilterEnvironment::wait_for_hit() {
-  while (true) {
-    const ServiceEvent event = receive_event();
-    if (const auto* hit = std::get_if<ExecutionFilterHit>(&event)) return hit->action;
-  }
+  while (hits_.empty()) receive_event();
+  const HitAction action = hits_.front();
+  hits_.pop();
+  return action;
 }
 
 bool FilterEnvironment::is_listening() const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <queue>
+
 #include "observer/linux/attached_filters.h"
 #include "tests/execution_filter/checked_process.h"
 #include "tests/process_hooks/linux/hook_environment.h"
@@ -48,11 +50,12 @@ class FilterEnvironment : public HookEnvironment {
 
  private:
   [[noreturn]] void run_observer(int channel, bool has_build) const;
-  [[nodiscard]] ServiceEvent receive_event();
+  std::optional<FilterReport> receive_event();
 
   Endpoint endpoint_;
   FileDescriptor reservation_;
   FileDescriptor channel_;
+  std::queue<HitAction> hits_;
   std::uint64_t update_id_ = 0;
 };
 
