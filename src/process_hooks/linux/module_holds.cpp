@@ -24,9 +24,9 @@ constexpr const char* kProcessMapName = "held_processes";
 constexpr int kMaxAttachCount = 1000;
 
 // Serialises the changes of the pins.
-Result<FileDescriptor> lock_directory(const Path& directory) {
+Result<FileDescriptor> lock_directory(const Path& directory, int operation = LOCK_EX) {
   FileDescriptor lock(::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (TEMP_FAILURE_RETRY(flock(lock.get(), LOCK_EX)) != 0)
+  if (TEMP_FAILURE_RETRY(flock(lock.get(), operation)) != 0)
     return make_system_error("cannot lock directory={}", directory.string());
   return lock;
 }
@@ -121,6 +121,10 @@ Result<> ModuleHolds::set_modules(const std::vector<HeldModule>& modules) const 
     table.entries[table.entry_count++] = {hash_module_name(name.c_str()), size_bytes, needs_tracer};
   if (bpf_map_update_elem(held_modules_.get(), &service_id_, &table, BPF_ANY) != 0)
     return make_system_error("cannot set the held modules of service_id={}", service_id_);
+  // With many services, a preempted holder of the exclusive lock would delay all their filters.
+  if (const auto lock = lock_directory(pin_directory_, LOCK_SH);
+      lock && is_attached(pin_directory_))
+    return {};
   TOCSIN_ASSIGN_OR_RETURN(lock, lock_directory(pin_directory_));
   return is_attached(pin_directory_) ? Result<>() : attach_program(pin_directory_);
 }
