@@ -300,6 +300,10 @@ std::vector<std::string> list_service_warnings(const Agent& agent, const Protect
                 describe_version(start->monitor_version));
   }
   add_warning("is not running", service.get_stop_reason());
+  if (const auto& start = service.get_last_start()) {
+    for (const std::string& port : start->unprotected_ports)
+      add_warning("has an unprotected port, because its replicas do not open it", port);
+  }
   add_warning("CANNOT BE VERIFIED, so no alert protects it",
               find_verification_fault(agent, service));
   add_warning("may be vulnerable, because an alert is unverifiable",

@@ -24,6 +24,8 @@ struct RunningService {
   // False under a supervisor of version 0.3.0, which can outlive the upgrade of its agent.
   bool accepts_filter_updates = true;
   std::vector<BackendRoute> routes;
+  // Ports of an attached service that its replicas do not open, such as "tcp port=21000".
+  std::vector<std::string> unprotected_ports{};
   std::string monitor_version = TOCSIN_VERSION;  // Of the reporting process. Empty before 0.6.0.
 };
 

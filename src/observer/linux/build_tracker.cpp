@@ -10,13 +10,14 @@ namespace tocsin {
 namespace {
 
 constexpr Duration kFileTimeResolution = std::chrono::milliseconds(10);
+// A start opens its ports one by one, and a session may open one briefly.
+constexpr Duration kPortSettlingTime = std::chrono::seconds(1);
 constexpr Duration kRetryInterval = std::chrono::seconds(10);
+
+auto get_port(const BackendRoute& route) { return std::pair(route.protocol, route.backend.port); }
 
 bool has_same_ports(const std::vector<BackendRoute>& first,
                     const std::vector<BackendRoute>& second) {
-  const auto get_port = [](const BackendRoute& route) {
-    return std::pair(route.protocol, route.backend.port);
-  };
   return std::ranges::equal(first, second, {}, get_port, get_port);
 }
 
@@ -54,19 +55,37 @@ void BuildTracker::set_settings(const SupervisorSettings& settings) {
 
 void BuildTracker::accept_installed_files() { installation_time_ns_ = get_unix_time_ns(); }
 
-bool BuildTracker::is_kept_code(const std::string& path) const {
-  const auto file = kept_files_.find(path);
-  return file != kept_files_.end() && file->second.role == FileRole::Code;
+BuildTracker::Change BuildTracker::find_change(const Launch& launch, Cause cause) const {
+  const auto get_options = [](const Launch& value) {
+    return std::span(value.command.arguments).subspan(1);
+  };
+  if (!launch_ || launch_->command.program != launch.command.program ||
+      !std::ranges::equal(get_options(*launch_), get_options(launch))) {
+    return Change::Build;
+  }
+  Change change = Change::None;
+  if (cause == Cause::Scan) return change;
+  for (const auto& [path, version] : disk_versions_) {
+    const FileMetadata current_version = read_version(path);
+    if (current_version == version) continue;
+    const auto file = kept_files_.find(path);
+    const FileRole role = file != kept_files_.end() ? file->second.role : FileRole::Configuration;
+    const bool may_be_client_data = current_version.change_time_ns >= installation_time_ns_ &&
+                                    build_ && may_hold_data(build_->spec, path);
+    // A reload loads no code again.
+    if (may_be_client_data || (cause == Cause::Reload && role == FileRole::Code)) continue;
+    change = std::max(change, role == FileRole::Support ? Change::SupportFile : Change::Build);
+  }
+  return change;
 }
 
-bool BuildTracker::has_read_changed_file(Cause cause) const {
-  return cause != Cause::Scan && std::ranges::any_of(disk_versions_, [&](const auto& entry) {
-           const auto& [path, version] = entry;
-           if (read_version(path) == version) return false;
-           // A reload loads no code again, and a client can cause both a write and a crash.
-           if (cause == Cause::Reload) return !is_kept_code(path);
-           return cause == Cause::Start || !build_ || !may_hold_data(build_->spec, path);
-         });
+bool BuildTracker::have_ports_changed(const ServerSnapshot& server) {
+  const TimePoint time = get_current_time();
+  if (!has_same_ports(std::exchange(scanned_listeners_, server.listeners), server.listeners))
+    port_change_time_ = time;
+  if (has_same_ports(listeners_, server.listeners)) return false;
+  if (recording_) return !build_ && time - server.start_time < kPortSettlingTime;
+  return time - port_change_time_ >= kPortSettlingTime;
 }
 
 std::map<std::string, ReplicaFile> BuildTracker::open_new_code(const ServerSnapshot& server) {
@@ -122,28 +141,33 @@ ReplicaSpec BuildTracker::describe_server(const ServerSnapshot& server) const {
 
 void BuildTracker::follow_server(const ServerSnapshot& server, Cause cause) {
   if (!recording_) cause = std::max(cause, std::exchange(deferred_cause_, Cause::Scan));
-  const ProgramInvocation& command = server.launch.command;
-  const bool is_outdated = !launch_ || launch_->command.program != command.program ||
-                           !std::ranges::equal(std::span(launch_->command.arguments).subspan(1),
-                                               std::span(command.arguments).subspan(1)) ||
-                           has_read_changed_file(cause);
-  if (cause == Cause::Start || (cause == Cause::RestartAfterCrash && is_outdated)) {
-    const Duration age = get_current_time() - server.start_time;
-    installation_time_ns_ = get_unix_time_ns() - age.count();
+  const auto accept_files_of_start = [&] {
+    installation_time_ns_ = get_unix_time_ns() - (get_current_time() - server.start_time).count();
     data_inodes_.clear();
-  }
-  const bool has_new_ports = !has_same_ports(listeners_, server.listeners);
+  };
+  if (cause == Cause::Start) accept_files_of_start();
+  const Change change = find_change(server.launch, cause);
+  if (cause == Cause::RestartAfterCrash && change == Change::Build) accept_files_of_start();
+  const bool is_outdated =
+      have_ports_changed(server) || change != Change::None || has_new_settings_;
   // A recording runs to its end, so that a service that keeps crashing gets a build too.
-  if (recording_ && !is_outdated && !has_new_ports) {
+  if (recording_ && !is_outdated) {
     deferred_cause_ = std::max(deferred_cause_, cause);
     return;
   }
   std::erase_if(kept_files_, [&](const auto& entry) {
-    return is_outdated && (cause != Cause::Reload || entry.second.role != FileRole::Code);
+    if (change == Change::SupportFile) return entry.second.role == FileRole::Support;
+    return change == Change::Build &&
+           (cause != Cause::Reload || entry.second.role != FileRole::Code);
   });
   std::map<std::string, ReplicaFile> new_code = open_new_code(server);
-  if (is_outdated || has_new_ports || !new_code.empty()) build_.reset();
-  if (build_ && !has_new_settings_ && launch_ == server.launch && get_current_time() < retry_time_)
+  const bool is_retry_due = build_ && !build_->spec.setup_error.empty() &&
+                            (cause != Cause::Scan || get_current_time() >= retry_time_);
+  // The C library loads its plug-ins on demand, and they are no part of a build.
+  if (change == Change::Build ||
+      !std::ranges::all_of(new_code, [](const auto& entry) { return is_libc_plugin(entry.first); }))
+    build_.reset();
+  if (build_ && !is_outdated && new_code.empty() && launch_ == server.launch && !is_retry_due)
     return;
   std::erase_if(disk_versions_,
                 [&](const auto& entry) { return !kept_files_.contains(entry.first); });
@@ -159,7 +183,9 @@ void BuildTracker::follow_server(const ServerSnapshot& server, Cause cause) {
 
 void BuildTracker::start_recording(ReplicaSpec spec, int server_id) {
   auto recorder = SpecRecorder::start(
-      spec, {server_id, agent_identity_, settings_.private_paths, installation_time_ns_});
+      spec, {server_id,
+             agent_identity_,
+             {settings_.private_paths, installation_time_ns_, settings_.service_port == 0}});
   if (!recorder) spec.setup_error = recorder.error().message;
   recording_.emplace(
       Recording{std::move(spec), std::nullopt, get_unix_time_ns() - kFileTimeResolution.count()});
@@ -180,7 +206,7 @@ void BuildTracker::finish_recording() {
     if (recorded) spec = std::move(*recorded);
     if (!recorded) spec.setup_error = recorded.error().message;
   }
-  retry_time_ = spec.setup_error.empty() ? TimePoint::max() : get_current_time() + kRetryInterval;
+  retry_time_ = get_current_time() + kRetryInterval;
   for (const auto& [path, file] : spec.files) {
     if (file.role != FileRole::Seed) kept_files_[path] = file;
   }
@@ -190,8 +216,22 @@ void BuildTracker::finish_recording() {
     disk_versions_.try_emplace(
         path, metadata.change_time_ns < recording->start_time_ns ? metadata : FileMetadata());
   }
-  const BuildId build_id = hasher_.compute_build_id(spec);
-  build_ = std::make_shared<const Build>(Build{std::move(spec), build_id});
+  auto build = std::make_shared<Build>();
+  const std::vector<PrivateListener> replica_listeners = list_replica_listeners(spec);
+  for (const BackendRoute& route : listeners_) {
+    const bool is_open =
+        std::ranges::any_of(replica_listeners, [&](const PrivateListener& listener) {
+          return get_port(route) == std::pair(listener.protocol, listener.port);
+        });
+    if (is_open) build->listeners.push_back(route);
+    if (!is_open)
+      build->unprotected_ports.push_back(
+          fmt::format("{} port={}", to_string(route.protocol), route.backend.port));
+  }
+  if (build->listeners.empty()) build->listeners = listeners_;
+  build->build_id = hasher_.compute_build_id(spec);
+  build->spec = std::move(spec);
+  build_ = std::move(build);
 }
 
 }  // namespace tocsin

@@ -14,7 +14,7 @@ struct ServerSnapshot {
   int process_id = 0;
   TimePoint start_time;
   Launch launch;
-  std::vector<BackendRoute> listeners;      // By listener index; not empty.
+  std::vector<BackendRoute> listeners;      // Those of select_listeners.
   std::map<std::string, Path> mapped_code;  // See list_mapped_code.
 };
 
@@ -31,6 +31,8 @@ class BuildTracker {
   struct Build {
     ReplicaSpec spec;
     BuildId build_id;
+    std::vector<BackendRoute> listeners;         // By listener index; not empty.
+    std::vector<std::string> unprotected_ports;  // See RunningService.
   };
 
   explicit BuildTracker(UserIdentity agent_identity) : agent_identity_(agent_identity) {}
@@ -46,10 +48,11 @@ class BuildTracker {
   // Call follow_server afterwards, because the server may have changed meanwhile.
   void finish_recording();
 
-  // Null while a recording of other files or ports is in progress.
+  // Null while a recording of another build is in progress.
   [[nodiscard]] const std::shared_ptr<const Build>& get_build() const { return build_; }
 
  private:
+  enum class Change : std::uint8_t { None, SupportFile, Build };
   using FileVersions = std::map<std::string, FileMetadata>;
   struct Recording {
     ReplicaSpec spec;
@@ -60,8 +63,8 @@ class BuildTracker {
   [[nodiscard]] ReplicaSpec describe_server(const ServerSnapshot& server) const;
   // Returns the installed files that the server has mapped and the build lacks.
   [[nodiscard]] std::map<std::string, ReplicaFile> open_new_code(const ServerSnapshot& server);
-  [[nodiscard]] bool is_kept_code(const std::string& path) const;
-  [[nodiscard]] bool has_read_changed_file(Cause cause) const;
+  [[nodiscard]] Change find_change(const Launch& launch, Cause cause) const;
+  [[nodiscard]] bool have_ports_changed(const ServerSnapshot& server);
   void start_recording(ReplicaSpec spec, int server_id);
 
   UserIdentity agent_identity_;
@@ -71,6 +74,8 @@ class BuildTracker {
   std::shared_ptr<const Build> build_;
   std::optional<Launch> launch_;         // Of the latest recording.
   std::vector<BackendRoute> listeners_;  // The same.
+  std::vector<BackendRoute> scanned_listeners_;
+  TimePoint port_change_time_;  // Of scanned_listeners_.
   // Of the files that the next recording keeps, and of their directories in /etc.
   FileVersions disk_versions_;
   std::map<std::string, ReplicaFile> kept_files_;
@@ -80,7 +85,7 @@ class BuildTracker {
   bool has_new_settings_ = false;
   // Unix time. A crash does not advance it, because a client can cause one.
   std::int64_t installation_time_ns_ = 0;
-  TimePoint retry_time_ = TimePoint::max();  // After a recording that has failed.
+  TimePoint retry_time_;  // After a recording that has failed.
 };
 
 }  // namespace tocsin

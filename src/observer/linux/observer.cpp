@@ -77,7 +77,7 @@ class Observer {
   }
 
  private:
-  // The oldest process of the family that has the first listener.
+  // The oldest process of the oldest family that has a listener.
   struct Server {
     std::uint64_t arguments_address = 0;
     int process_id = 0;
@@ -88,7 +88,6 @@ class Observer {
   struct Report {
     std::shared_ptr<const BuildTracker::Build> build;
     int process_id = 0;
-    std::vector<BackendRoute> listeners;
 
     bool operator==(const Report&) const = default;
   };
@@ -186,9 +185,10 @@ class Observer {
     if (processes.empty()) return make_error("the service has no process");
     TOCSIN_ASSIGN_OR_RETURN(sockets, select_listeners(find_listening_sockets(processes),
                                                       settings_.value(), ephemeral_ports_));
-    const std::uint64_t family =
-        std::ranges::find(processes, sockets.front().task_id, &ServiceProcess::task_id)
-            ->arguments_address;
+    const auto has_listener = [&](const ServiceProcess& process) {
+      return std::ranges::count(sockets, process.task_id, &ListeningSocket::task_id) != 0;
+    };
+    const std::uint64_t family = std::ranges::find_if(processes, has_listener)->arguments_address;
     const ServiceProcess& process =
         *std::ranges::find(processes, family, &ServiceProcess::arguments_address);
     Cause cause = is_reload_due ? Cause::Reload : Cause::Scan;
@@ -209,7 +209,7 @@ class Observer {
     if (snapshot.mapped_code.empty()) return make_error("the service is exiting");
     builds_.follow_server(snapshot, cause);
     if (const auto build = builds_.get_build()) {
-      report_server({build, process.process_id, snapshot.listeners});
+      report_server({build, process.process_id});
     } else if (cause >= Cause::RestartAfterCrash) {
       build_flag_.suspend();
     }
@@ -220,10 +220,10 @@ class Observer {
     const auto build_flag = build_flag_.set_build(report.build->build_id);
     if (std::exchange(state_, report) == State(report)) return;
     filters_->set_build(report.build->spec);
-    agent_.report_event(RunningService{report.build->build_id, report.build->spec,
-                                       report.listeners.front().backend, report.process_id,
-                                       build_flag,
-                                       /*accepts_filter_updates=*/true, report.listeners});
+    agent_.report_event(RunningService{
+        report.build->build_id, report.build->spec, report.build->listeners.front().backend,
+        report.process_id, build_flag,
+        /*accepts_filter_updates=*/true, report.build->listeners, report.build->unprotected_ports});
   }
 
   void report_stop(const std::string& reason) {

@@ -8,11 +8,11 @@
 #include "common/text.h"
 #include "platform/linux/process/procfs.h"
 #include "platform/local_socket.h"
-#include "sandbox/linux/spec/spec_discovery.h"
 
 namespace tocsin {
 namespace {
 
+constexpr std::size_t kFixedArgumentCount = 4;  // The private paths follow.
 // Bounds the wait for the rest of a message from a child that the service's user has stopped.
 constexpr Duration kReceiveTimeout = std::chrono::seconds(5);
 
@@ -56,19 +56,21 @@ ReplicaSettings remove_path_settings(ReplicaSettings settings) {
 Result<ReplicaSpec> record_spec(ReplicaSpec spec, std::span<const std::string> arguments) {
   const std::string& service_credentials = arguments[0];
   const std::string& agent_credentials = arguments[1];
-  const std::int64_t start_time_ns = std::strtoll(arguments[2].c_str(), nullptr, 10);
-  const std::vector<std::string> private_paths(arguments.begin() + 3, arguments.end());
+  const DiscoveryOptions options{{arguments.begin() + kFixedArgumentCount, arguments.end()},
+                                 std::strtoll(arguments[2].c_str(), nullptr, 10),
+                                 arguments[3] == "select"};
   TOCSIN_RETURN_IF_ERROR(set_credentials(service_credentials));
   const ReplicaSettings settings = spec.settings;
   if (is_root(service_credentials) && !is_root(agent_credentials) &&
       settings != remove_path_settings(settings)) {
     spec.settings = remove_path_settings(settings);
-    TOCSIN_ASSIGN_OR_RETURN(own_spec, discover_replica_spec(spec, private_paths, start_time_ns));
+    TOCSIN_ASSIGN_OR_RETURN(
+        own_spec, discover_replica_spec(spec, {options.private_paths, options.start_time_ns}));
     spec = std::move(own_spec);
     spec.settings = settings;
     TOCSIN_RETURN_IF_ERROR(set_credentials(agent_credentials));
   }
-  return discover_replica_spec(spec, private_paths, start_time_ns);
+  return discover_replica_spec(spec, options);
 }
 
 }  // namespace
@@ -79,10 +81,13 @@ Result<SpecRecorder> SpecRecorder::start(const ReplicaSpec& spec, const Recorder
   TOCSIN_RETURN_IF_ERROR(set_socket_timeout(sockets.first.get(), kReceiveTimeout));
   // The file of this process, whose protocol matches even after an upgrade of the package.
   std::vector<std::string> arguments = {
-      "/proc/self/exe", kRecorderOption, credentials,
+      "/proc/self/exe",
+      kRecorderOption,
+      credentials,
       fmt::format("{} {}", options.agent_identity.user_id, options.agent_identity.group_id),
-      std::to_string(options.start_time_ns)};
-  arguments.insert(arguments.end(), options.private_paths.begin(), options.private_paths.end());
+      std::to_string(options.discovery.start_time_ns),
+      options.discovery.selects_listeners ? "select" : "keep"};
+  std::ranges::copy(options.discovery.private_paths, std::back_inserter(arguments));
   TOCSIN_ASSIGN_OR_RETURN(
       process, ChildProcess::spawn({arguments, {{kChannelDescriptor, sockets.second.get()}}}));
   TOCSIN_RETURN_IF_ERROR(send_replica_spec(sockets.first.get(), spec));
@@ -96,7 +101,8 @@ Result<ReplicaSpec> SpecRecorder::receive_spec() const {
 }
 
 Result<> run_spec_recorder(std::span<const std::string> arguments) {
-  if (arguments.size() < 3) return make_error("{} lacks arguments", kRecorderOption);
+  if (arguments.size() < kFixedArgumentCount)
+    return make_error("{} lacks arguments", kRecorderOption);
   set_close_on_exec(kChannelDescriptor);
   TOCSIN_ASSIGN_OR_RETURN(spec, receive_replica_spec(kChannelDescriptor));
   const Result<ReplicaSpec> recorded = record_spec(spec, arguments);

@@ -4,7 +4,7 @@
 
 #include "platform/child_process.h"
 #include "platform/linux/confinement/namespaces.h"
-#include "sandbox/linux/spec/replica_spec.h"
+#include "sandbox/linux/spec/spec_discovery.h"
 
 namespace tocsin {
 
@@ -13,8 +13,7 @@ inline constexpr const char* kRecorderOption = "--record-spec";
 struct RecorderOptions {
   int server_id = 0;  // Files are read with the present user and groups of this process.
   UserIdentity agent_identity;
-  std::vector<std::string> private_paths;
-  std::int64_t start_time_ns = 0;  // See is_installed_file.
+  DiscoveryOptions discovery;
 };
 
 // Runs discover_replica_spec in a child process, which has the service's user and no more. The

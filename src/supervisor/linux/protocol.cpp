@@ -94,6 +94,7 @@ struct EventEncoder {
       entry.set_is_closed(route.is_closed);
       entry.set_is_connected(route.is_connected);
     }
+    encode_strings(service.unprotected_ports, ready.mutable_unprotected_ports());
     ready.set_carries_build_flag(service.build_flag != nullptr);
     if (service.build_flag) descriptors.push_back(service.build_flag->get_descriptor()->get());
   }
@@ -166,10 +167,15 @@ Result<ServiceEvent> decode_ready(const wire::Ready& ready, int process_id,
                       static_cast<std::uint16_t>(route.listener_port()), route.is_dual_stack(),
                       route.is_public(), route.is_closed(), route.is_connected()});
   }
-  return RunningService{build_id,          std::move(spec),
-                        backend,           process_id,
-                        build_flag,        ready.accepts_filter_updates(),
-                        std::move(routes), escape_bytes(ready.version())};
+  return RunningService{build_id,
+                        std::move(spec),
+                        backend,
+                        process_id,
+                        build_flag,
+                        ready.accepts_filter_updates(),
+                        std::move(routes),
+                        {ready.unprotected_ports().begin(), ready.unprotected_ports().end()},
+                        escape_bytes(ready.version())};
 }
 
 Result<ServiceEvent> decode_crash(const wire::Crash& message, ServiceCrash crash) {

@@ -184,6 +184,28 @@ Server(("", 7000), lambda client, *_: client.send(client.recv(9))).serve_forever
   EXPECT_EQ(restart_service({script}).build_id, first.build_id);
 }
 
+TEST_F(ObservedServiceTest, port_that_a_session_opens_does_not_break_replicas) {
+  const std::string script = write_service_file("server.py", R"(#!/usr/bin/python3 -B
+import socket
+listener, data_ports = socket.create_server(("", 7000)), []
+while True:
+    with listener.accept()[0] as client:
+        if (request := client.recv(9)) == b"open":
+            data_ports.append(socket.create_server(("", 6000)))
+        client.send(request)
+)");
+  const RunningService first = attach_after_start({script}, "a");
+  settings_.replica.limits.startup_timeout = std::chrono::seconds(5);
+  client_->update_replica_settings(settings_.replica);
+  EXPECT_EQ(run_command("open"), "open");
+  ASSERT_TRUE(wait_until(io_context_, [&] { return !starts_.back().unprotected_ports.empty(); }));
+  const RunningService& second = starts_.back();
+  EXPECT_THAT(second.unprotected_ports, ElementsAre("tcp port=6000"));
+  EXPECT_EQ(second.routes, first.routes);
+  EXPECT_EQ(second.build_id, first.build_id);
+  EXPECT_EQ(FixturePool(second.replica_spec).run_command("a"), "a");
+}
+
 TEST_F(ObservedServiceTest, python_replica_finds_the_modules_that_the_script_imports) {
   std::filesystem::create_directory(directory_.get_path() / "package");
   write_service_file("package/__init__.py", "REPLY = b'imported'\n");

@@ -53,6 +53,12 @@ class PrivatePort {
 
   // True once the service has called listen (TCP) or bind (UDP) for every listener.
   [[nodiscard]] bool is_listening() const { return find_missing_listener() == nullptr; }
+  [[nodiscard]] bool is_listening(Protocol protocol, std::uint16_t port) const {
+    return std::ranges::any_of(listeners_, [&](const Listener& listener) {
+      return listener.protocol == protocol && listener.endpoint.port == port &&
+             listener.is_listening;
+    });
+  }
   // Undoes the first listener's listen or bind for is_listening.
   void forget_first_listener() { listeners_.front().is_listening = false; }
   // True if the address is "::1" and the service has bound a port with IPv4 sockets only.

@@ -17,6 +17,7 @@ namespace {
 namespace filesystem = std::filesystem;
 
 constexpr std::int64_t kStartTimeResolutionNs = 20'000'000;
+constexpr Duration kInitialStallTimeout = std::chrono::seconds(1);
 constexpr int kMaxStartCount = 32;
 constexpr std::size_t kMaxCandidateCount = 2048;
 
@@ -46,22 +47,26 @@ class SpecDiscovery {
     }
   }
 
-  Result<ReplicaSpec> discover_spec() {
+  Result<ReplicaSpec> discover_spec(bool selects_listeners) {
     TOCSIN_RETURN_IF_ERROR(add_running_code());
     TOCSIN_RETURN_IF_ERROR(builder_.add_configured_paths());
-    std::vector<FileDescriptor> extracted_libraries;
+    ProbedStart start;
     ReplicaSpec trial_spec = make_trial_spec();
+    Duration stall_timeout = kInitialStallTimeout;
     for (int start_count = 0; start_count < kMaxStartCount; ++start_count) {
-      TOCSIN_ASSIGN_OR_RETURN(start, probe_replica_start(trial_spec));
+      TOCSIN_ASSIGN_OR_RETURN(next_start, probe_replica_start(trial_spec, stall_timeout));
+      start = std::move(next_start);
       created_paths_.clear();
       for (const PathAccess& access : start.accesses) add_access(access);
-      extracted_libraries = std::move(start.extracted_libraries);
       const ReplicaSpec previous_spec = std::exchange(trial_spec, make_trial_spec());
-      if (list_entries(trial_spec) == list_entries(previous_spec)) break;
+      if (list_entries(trial_spec) != list_entries(previous_spec)) continue;
+      // A start that lacks no file may merely be slow.
+      const Duration full_timeout = trial_spec.settings.limits.startup_timeout;
+      if (!start.has_stalled || std::exchange(stall_timeout, full_timeout) >= full_timeout) break;
     }
     // A library that the live start wrote within its first clock tick seems to be installed.
     std::set<std::string> copy_paths;
-    for (FileDescriptor& library : extracted_libraries) {
+    for (FileDescriptor& library : start.extracted_libraries) {
       for (const auto& [path, file] : running_files_) {
         if (read_creation_time_ns(fmt::format("/proc/self/fd/{}", file.descriptor->get())) >
                 start_time_ns_ - kStartTimeResolutionNs &&
@@ -72,6 +77,11 @@ class SpecDiscovery {
     }
     ReplicaSpec spec = finish_spec(builder_);
     for (const std::string& path : copy_paths) spec.files.erase(path);
+    if (const auto& listeners = start.open_listeners; selects_listeners && !listeners.empty()) {
+      spec.protocol = listeners.front().protocol;
+      spec.port = listeners.front().port;
+      spec.settings.extra_listeners = {listeners.begin() + 1, listeners.end()};
+    }
     return spec;
   }
 
@@ -219,10 +229,10 @@ class SpecDiscovery {
 }  // namespace
 
 Result<ReplicaSpec> discover_replica_spec(const ReplicaSpec& spec,
-                                          std::vector<std::string> private_paths,
-                                          std::int64_t start_time_ns) {
+                                          const DiscoveryOptions& options) {
   if (spec.arguments.empty()) return make_error("the command of program={} is empty", spec.program);
-  return SpecDiscovery(spec, std::move(private_paths), start_time_ns).discover_spec();
+  return SpecDiscovery(spec, options.private_paths, options.start_time_ns)
+      .discover_spec(options.selects_listeners);
 }
 
 }  // namespace tocsin

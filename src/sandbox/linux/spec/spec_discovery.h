@@ -6,6 +6,14 @@
 
 namespace tocsin {
 
+struct DiscoveryOptions {
+  std::vector<std::string> private_paths;
+  std::int64_t start_time_ns = 0;  // See is_installed_file.
+  // If a replica opens only some of the spec's listeners within startup_timeout, the result has
+  // only those. The others belong to sessions, as FTP's data ports do, or to other programs.
+  bool selects_listeners = false;
+};
+
 // Completes the spec of a running service whose start nobody observed. It starts a replica, adds
 // what that replica looked for in vain and the host has, and repeats until nothing is added.
 // - The open Code files of `spec` are the running ones. They stay, even if replaced on disk.
@@ -15,7 +23,6 @@ namespace tocsin {
 // - Files are read with the caller's permissions. The caller meets those of probe_replica_start.
 // A replica that still fails is no error: the pool that starts it reports why.
 [[nodiscard]] Result<ReplicaSpec> discover_replica_spec(const ReplicaSpec& spec,
-                                                        std::vector<std::string> private_paths,
-                                                        std::int64_t start_time_ns);
+                                                        const DiscoveryOptions& options);
 
 }  // namespace tocsin

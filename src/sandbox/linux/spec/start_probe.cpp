@@ -5,6 +5,7 @@
 
 #include <csignal>
 
+#include "platform/clock.h"
 #include "platform/linux/io/open_file.h"
 #include "platform/linux/process/procfs.h"
 #include "sandbox/linux/confinement/replica_root.h"
@@ -38,12 +39,13 @@ std::optional<PathAccess> read_path_access(int task_id, const Registers& registe
 
 }  // namespace
 
-Result<ProbedStart> probe_replica_start(const ReplicaSpec& spec) {
+Result<ProbedStart> probe_replica_start(const ReplicaSpec& spec, Duration stall_timeout) {
   TOCSIN_ASSIGN_OR_RETURN(policy, compile_replica_policy(spec.user_id == 0));
   SandboxContext context{spec, std::move(policy), {}, SignalReceiver({SIGCHLD}), {}};
   ProbedStart start;
   auto& accesses = start.accesses;
   std::set<PathAccess> known_accesses;
+  TimePoint access_time = TimePoint::max() - stall_timeout;
   context.on_startup_syscall = [&](int task_id) {
     const auto registers = read_registers(task_id);
     if (!registers || !is_at_syscall_exit(task_id)) return;
@@ -54,14 +56,26 @@ Result<ProbedStart> probe_replica_start(const ReplicaSpec& spec) {
         start.extracted_libraries.push_back(std::move(*file));
     }
     const std::optional<PathAccess> access = read_path_access(task_id, *registers);
-    if (access && accesses.size() < kMaxAccessCount && known_accesses.insert(*access).second)
+    if (access && accesses.size() < kMaxAccessCount && known_accesses.insert(*access).second) {
       accesses.push_back(*access);
+      access_time = get_current_time();
+    }
   };
   TOCSIN_ASSIGN_OR_RETURN(sandbox, Sandbox::create(context));
   TOCSIN_RETURN_IF_ERROR(sandbox->start_replica());
   pollfd no_descriptor{-1, 0, 0};
-  while (sandbox->advance_state() && sandbox->get_state() == Sandbox::State::Starting)
-    context.wait_for_activity(no_descriptor, sandbox->get_advance_timeout());
+  while (sandbox->advance_state() && get_current_time() < access_time + stall_timeout) {
+    if (sandbox->get_state() != Sandbox::State::Starting) return start;
+    context.wait_for_activity(no_descriptor,
+                              std::min(sandbox->get_advance_timeout(), stall_timeout));
+  }
+  start.has_stalled =
+      sandbox->get_state() == Sandbox::State::Starting && !sandbox->get_tasks().get_tasks().empty();
+  if (!start.has_stalled || !sandbox->scan_tasks()) return start;
+  for (const PrivateListener& listener : list_replica_listeners(spec)) {
+    if (sandbox->get_private_port().is_listening(listener.protocol, listener.port))
+      start.open_listeners.push_back(listener);
+  }
   return start;
 }
 

@@ -18,11 +18,15 @@ struct PathAccess {
 struct ProbedStart {
   std::vector<PathAccess> accesses;                 // Distinct, in the order of the calls.
   std::vector<FileDescriptor> extracted_libraries;  // Those that it wrote and then mapped as code.
+  bool has_stalled = false;                         // It ran on without becoming ready.
+  // If it has stalled with every task blocked: the listeners that it had opened.
+  std::vector<PrivateListener> open_listeners;
 };
 
-// Starts one confined replica, which gets no input, and kills it once it waits for input or fails.
-// An error means that no sandbox can be created.
-// The caller must be single-threaded and have no other child.
-[[nodiscard]] Result<ProbedStart> probe_replica_start(const ReplicaSpec& spec);
+// Starts one confined replica, which gets no input. Kills it once it waits for input, fails, or has
+// used no new path for stall_timeout. An error means that no sandbox can be created. The caller
+// must be single-threaded and have no other child.
+[[nodiscard]] Result<ProbedStart> probe_replica_start(const ReplicaSpec& spec,
+                                                      Duration stall_timeout);
 
 }  // namespace tocsin
