@@ -3,11 +3,15 @@
 #include "platform/child_process.h"
 #include "platform/local_socket.h"
 #include "platform/message_channel.h"
+#include "platform/random.h"
+#include "platform/system_load.h"
 #include "resources/host_resources.h"
 
 namespace tocsin {
 namespace {
 
+constexpr Duration kMaxStartDelay = std::chrono::milliseconds(1500);
+constexpr Duration kMaxSetupDuration = std::chrono::seconds(5);
 constexpr std::size_t kMaxErrorBytes = 65536;
 constexpr std::size_t kMaxReportedErrorBytes = 1024;
 
@@ -17,7 +21,7 @@ struct ScreenerLauncher::Process {
   OpaqueReplicaSpec spec;
   screening_wire::Setup setup;
   FileDescriptor guard_channel;  // The screener's end, until it has been spawned.
-  asio::steady_timer exit_timer;
+  asio::steady_timer timer;
   std::shared_ptr<ReplicaReservation> reservation{};
   std::optional<ChildProcess> child{};
   std::unique_ptr<MessageChannel> channel{};
@@ -66,14 +70,26 @@ Result<FileDescriptor> ScreenerLauncher::request_process(const OpaqueReplicaSpec
   TOCSIN_ASSIGN_OR_RETURN(guard_sockets, create_socket_pair());
   const auto entry = processes_.insert(
       processes_.end(),
-      std::make_unique<Process>(
+      std::make_shared<Process>(
           Process{spec, setup, std::move(guard_sockets.second), asio::steady_timer(io_context_)}));
-  (*entry)->reservation =
-      HostResources::get(io_context_)
-          .reserve_replica(service_,
-                           setup.is_standby() ? ReplicaPurpose::Standby : ReplicaPurpose::Screening,
-                           [this, entry] { handle_reservation_change(entry); });
+  // A further screener mostly examines variants, and its start would compete with the checks of the
+  // outbreak. The delay is random, because hosts that share cores are attacked together.
+  const bool is_deferred = processes_.size() > 1 && is_cpu_saturated();
+  (*entry)->timer.expires_after(
+      is_deferred ? Duration(generate_random_uint64() % kMaxStartDelay.count()) : Duration());
+  (*entry)->timer.async_wait([this, entry, token = std::weak_ptr(*entry)](std::error_code) {
+    if (!token.expired()) reserve_memory(entry);
+  });
   return std::move(guard_sockets.first);
+}
+
+void ScreenerLauncher::reserve_memory(ProcessList::iterator entry) {
+  Process& process = **entry;
+  process.reservation = HostResources::get(io_context_)
+                            .reserve_replica(service_,
+                                             process.setup.is_standby() ? ReplicaPurpose::Standby
+                                                                        : ReplicaPurpose::Screening,
+                                             [this, entry] { handle_reservation_change(entry); });
 }
 
 void ScreenerLauncher::handle_reservation_change(ProcessList::iterator entry) {
@@ -92,15 +108,28 @@ void ScreenerLauncher::handle_reservation_change(ProcessList::iterator entry) {
   } else if (state == State::Revoked) {
     // Any message after the Setup asks the screener to exit. One that ignores it is killed.
     process.channel->send_message({});
-    process.exit_timer.expires_after(process.spec.settings.limits.startup_timeout);
-    process.exit_timer.async_wait(
-        [this, entry, token = std::weak_ptr(process.reservation)](std::error_code /*error*/) {
+    process.timer.expires_after(process.spec.settings.limits.startup_timeout);
+    process.timer.async_wait(
+        [this, entry, token = std::weak_ptr(*entry)](std::error_code /*error*/) {
           if (!token.expired()) processes_.erase(entry);
         });
   }
   if (status) return;
   last_error_ = status.error().message;
   processes_.erase(entry);
+}
+
+// The screener lowers its own priority once its sandbox exists, but cannot lower its launcher's.
+void ScreenerLauncher::raise_startup_priority(ProcessList::iterator entry) {
+  Process& process = **entry;
+  if (process.setup.is_standby() || !HostResources::get(io_context_).try_take_urgent_slice())
+    return;
+  const int process_id = process.child->get_pid();
+  set_helper_priority(process_id, CpuPriority::Urgent);
+  process.timer.expires_after(kMaxSetupDuration);
+  process.timer.async_wait([process_id, token = std::weak_ptr(*entry)](std::error_code) {
+    if (!token.expired()) set_helper_priority(process_id, CpuPriority::Background);
+  });
 }
 
 Result<> ScreenerLauncher::spawn_process(ProcessList::iterator entry) {
@@ -114,6 +143,7 @@ Result<> ScreenerLauncher::spawn_process(ProcessList::iterator entry) {
   options.waits_for_exec = false;
   TOCSIN_ASSIGN_OR_RETURN(child, ChildProcess::spawn(options));
   process.reservation->process_id = process.child.emplace(std::move(child)).get_pid();
+  raise_startup_priority(entry);
   MessageChannel::Handlers handlers{
       [this](ByteView error) { last_error_ = escape_bytes(error, kMaxReportedErrorBytes); },
       [this, entry](const Error& /*reason*/) { processes_.erase(entry); }};

@@ -199,4 +199,9 @@ def test_service_runs_between_the_lease_and_screening(create_cluster):
     assert Path(f"/proc/{service_pid}/oom_score_adj").read_text() == (
         Path("/proc/self/oom_score_adj").read_text()
     )
-    wait_until(lambda: list_nice_values(list_helper_pids(host, "tocsin-screener")) == {5})
+
+    def list_replica_pids():
+        pids = list_helper_pids(host, "tocsin-screener")
+        return [pid for pid in pids if Path(f"/proc/{pid}/comm").read_text() == "costlyd\n"]
+
+    assert list_nice_values(wait_until(list_replica_pids)) == {5}
