@@ -54,7 +54,7 @@ check_module(src/verifier alert binding call_policy derivation execution_filter 
 check_module(src/worker alert call_policy filter resources sandbox verifier)
 
 # Around the live service.
-check_module(src/supervisor execution_filter sandbox)
+check_module(src/supervisor call_policy execution_filter sandbox)
 check_module(src/observer execution_filter process_hooks sandbox supervisor)
 check_module(src/screening binding call_policy execution_filter resources sandbox tls)
 check_module(src/guard binding filter network_hooks screening tls)

@@ -237,9 +237,6 @@ void FilterCatalog::save_and_enforce(const FilterKey& key, EncodedAlert alert, F
     unreported_filters_.emplace(key.build_id, bug_id);
   }
   FilterRecord& record = records_.at(bug_id);
-  if (std::ranges::count(filter.execution.checks, CheckKind::CriticalCall, &ExecutionCheck::kind) >
-      0)
-    filter.execution.first_alert_unix_ms = record.first_seen_unix_ms;
   Bytes encoded_filter = encode_filter(filter);
   record.is_saved = false;
   record.reachability = filter.reachability;

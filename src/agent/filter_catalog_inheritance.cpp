@@ -146,8 +146,9 @@ void FilterCatalog::record_failed_check(const AlertId& alert_id, const CheckResu
   if (uncovered_bugs_.contains(alert_id)) {
     const BugId bug_id = uncovered_bugs_.at(alert_id);
     ++records_.at(bug_id).recheck_count;
-    set_execution_filter(bug_id, {records_.at(bug_id).execution.checks, /*covers_bug=*/false,
-                                  "its stored alert no longer reproduces"});
+    const ExecutionFilter& execution = records_.at(bug_id).execution;
+    set_execution_filter(bug_id, {execution.checks, /*covers_bug=*/false,
+                                  "its stored alert no longer reproduces", execution.call_profile});
   }
   if (!unproven_alerts_.contains(alert_id)) return;
   if (result.verdict == Verdict::Unverifiable) {

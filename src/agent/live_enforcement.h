@@ -23,6 +23,9 @@ class LiveEnforcement {
   }
   void set_filters(const ExecutionFilterSet& filters);
   void add_filter(const BugId& bug_id, const ExecutionFilter& filter);
+  void send_exec_decision(const ExecDecision& decision) const {
+    if (const auto monitor = monitor_.lock()) monitor->send_exec_decision(decision);
+  }
   // For LiveServiceHandlers.
   void handle_report();
   void handle_hit(const ExecutionFilterHit& hit);

@@ -85,7 +85,8 @@ Result<> ProtectedService::start_supervisor(const Config& host_config) {
           [this](const std::string& reason) {
             is_partially_stopped_ = true;
             record_stop_reason(reason);
-          }};
+          },
+      .on_exec_query = std::bind_front(&ProtectedService::handle_exec_query, this)};
   TOCSIN_ASSIGN_OR_RETURN(
       supervisor,
       ServiceMonitor::create(context_.io_context, std::move(settings),
@@ -203,6 +204,7 @@ void ProtectedService::start_pool() {
   pool_spec_ = last_start_->replica_spec;
   WorkerPoolOptions options = make_pool_options(config_, pool_spec_);
   options.request_libraries = std::bind_front(&ProtectedService::request_libraries, this);
+  options.limits_traces = std::bind_front(&ProtectedService::are_calls_decided_natively, this);
   screening_.prepare_screener(options.replica_spec);
   pool_ = std::make_shared<WorkerPool>(context_.io_context, std::move(options));
   for (const auto& [bug_id, record] : catalog_.get_records()) pool_->add_known_bug(record.bug);

@@ -13,6 +13,7 @@
 #include "agent/verdict_ledger.h"
 #include "config/config.h"
 #include "detector/detector.h"
+#include "detector/exec_reviewer.h"
 #include "supervisor/service_monitor.h"
 #include "worker/input_filter_updater.h"
 #include "worker/worker_pool.h"
@@ -140,6 +141,9 @@ class ProtectedService {
   void record_unexplained_crash(const std::string& reason);
   void handle_crash(const ServiceCrash& crash);
   void handle_exec(const ServiceExec& exec);
+  void handle_exec_query(const ExecQuery& query);
+  // Every bug has its checks, and native replays have proven those of critical calls.
+  [[nodiscard]] bool are_calls_decided_natively() const;
   void handle_detection(Detection detection);
   void handle_detection_filter(Filter filter);
   void handle_known_bug_reached(const Bug& bug, const ObservedSession& session);
@@ -192,6 +196,7 @@ class ProtectedService {
   std::shared_ptr<ServiceMonitor> supervisor_;
   std::shared_ptr<WorkerPool> pool_;
   std::unique_ptr<Detector> detector_;
+  std::unique_ptr<ExecReviewer> exec_reviewer_;
   std::unique_ptr<InputFilterUpdater> input_filters_;
 };
 

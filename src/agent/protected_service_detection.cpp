@@ -46,6 +46,15 @@ void ProtectedService::start_detector() {
             deferred_crash_reason_ = reason;
           },
       .on_filter = std::bind_front(&ProtectedService::handle_detection_filter, this)};
+  exec_reviewer_ = std::make_unique<ExecReviewer>(
+      *pool_, ExecReviewer::Handlers{
+                  .get_recent_sessions = handlers.get_recent_sessions,
+                  .is_bug_disabled =
+                      [this](const Bug& bug) {
+                        return catalog_.is_disabled(compute_bug_id(bug.type, bug.code_location));
+                      },
+                  .on_decision = std::bind_front(&LiveEnforcement::send_exec_decision,
+                                                 &catalog_.get_live_enforcement())});
   detector_ = std::make_unique<Detector>(context_.io_context, *pool_, config_.detector,
                                          std::move(handlers));
   deferred_crash_reason_.reset();
@@ -61,6 +70,21 @@ void ProtectedService::handle_exec(const ServiceExec& exec) {
   if (recent_execs_.size() == kMaxRecentExecCount) recent_execs_.pop_front();
   recent_execs_.emplace_back(get_current_time(), exec);
   detector_->report_exec(exec.call.path, exec.call.arguments);
+}
+
+void ProtectedService::handle_exec_query(const ExecQuery& query) {
+  if (!detector_) return;
+  exec_reviewer_->review_call(query);
+  detector_->report_paused_exec(query.call);
+}
+
+bool ProtectedService::are_calls_decided_natively() const {
+  bool has_call_filter = false;
+  for (const auto& [bug_id, record] : catalog_.get_records()) {
+    if (record.execution.call_profile.needs_trace) return false;
+    has_call_filter |= has_call_check(record.execution);
+  }
+  return has_call_filter && catalog_.get_weakest_protection() != BugProtection::None;
 }
 
 void ProtectedService::handle_filter_hit(ExecutionFilterHit hit) {
@@ -187,6 +211,12 @@ void ProtectedService::send_screening_verdict(const SessionResult& result,
   const BugId bug_id = compute_bug_id(check.bug.type, check.bug.code_location);
   // The replay stops at a violation, so it has not classified the input after a disabled bug's.
   if (catalog_.is_disabled(bug_id)) return send_verdict({ScreeningOutcome::EndedEarly, bug_id});
+  // Harmless input has such a proof too. The live check sees the real call.
+  if (const auto record = catalog_.get_records().find(bug_id);
+      record != catalog_.get_records().end() &&
+      record->second.execution.call_profile.lacks_first_program &&
+      catalog_.find_coverage_gap(bug_id).empty())
+    return send_verdict({ScreeningOutcome::Pass});
   const auto is_contained_proof = [&](const PendingCheck& entry) {
     return entry.proof && entry.proof->bug_id == bug_id && entry.proof->gap;
   };

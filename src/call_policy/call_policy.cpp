@@ -33,9 +33,6 @@ std::optional<ShellDialect> find_shell_dialect(string_view name) {
   return std::nullopt;
 }
 
-// Directories that hold general-purpose programs, so a prefix of one confines nothing.
-constexpr string_view kSystemPath = "/bin:/sbin:/usr/bin:/usr/sbin:/usr/local/bin:/usr/local/sbin";
-
 constexpr bool kHasWindowsPaths = std::filesystem::path::preferred_separator == '\\';
 constexpr string_view kSeparators = kHasWindowsPaths ? "/\\" : "/";
 
@@ -230,6 +227,14 @@ Bytes get_exec_signature(const std::string& path, const std::vector<std::string>
       find_shell_dialect(string_view(path).substr(path.rfind('/') + 1)))
     signature.append(arguments[1]).push_back('\0');
   return signature;
+}
+
+bool is_system_interpreter(string_view path) {
+  const string_view file_name = get_program_file_name(path);
+  const string_view directory = path.substr(0, path.size() - file_name.size());
+  return is_cmd_interpreter(path) ||
+         (find_shell_dialect(file_name) &&
+          (directory.empty() || directory == "/bin/" || directory == "/usr/bin/"));
 }
 
 string_view get_program_file_name(string_view name) {

@@ -10,10 +10,18 @@
 // The critical-call policy: which bytes of an execve name a program, and when a client chose one.
 namespace tocsin {
 
+// Directories that hold general-purpose programs, so a prefix of one confines nothing.
+inline constexpr std::string_view kSystemPath =
+    "/bin:/sbin:/usr/bin:/usr/sbin:/usr/local/bin:/usr/local/sbin";
+
 struct CallPolicy {
   std::vector<std::string> allowed_programs;  // From CallPolicySettings.
   std::string search_path;                    // The service's PATH.
 };
+
+[[nodiscard]] constexpr bool is_word_character(char byte) {
+  return (byte >= '0' && byte <= '9') || ((byte | 0x20) >= 'a' && (byte | 0x20) <= 'z');
+}
 
 // Returns the path and the arguments, each followed by a NUL.
 [[nodiscard]] Bytes flatten_exec_call(const std::string& path,
@@ -27,6 +35,9 @@ struct CallPolicy {
 // Equal for two calls that run the same programs in the same order, whatever their other arguments.
 [[nodiscard]] Bytes get_exec_signature(const std::string& path,
                                        const std::vector<std::string>& arguments);
+
+// Whether `path` is a shell of the operating system, whose script names the programs that count.
+[[nodiscard]] bool is_system_interpreter(std::string_view path);
 
 // Returns the part of `name` after its last directory separator.
 [[nodiscard]] std::string_view get_program_file_name(std::string_view name);

@@ -10,6 +10,7 @@
 #include <span>
 
 #include "call_policy/call_policy.h"
+#include "detector/call_history.h"
 #include "detector/candidates.h"
 #include "detector/designed_calls.h"
 #include "detector/executed_programs.h"
@@ -96,6 +97,7 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
 
   void stop_handlers() { is_stopped_ = true; }
   [[nodiscard]] DetectorCounters get_counters() const { return counters_; }
+  [[nodiscard]] const CallHistory& get_call_history() const { return call_history_; }
   [[nodiscard]] bool is_analysing() const {
     return search_ || is_waiting_ || !pending_events_.empty() || !bugs_in_analysis_.empty() ||
            pending_retry_count_ > 0 || pending_filter_count_ > 0 || traced_crash_;
@@ -142,6 +144,8 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
         add_program_name(Bytes(file_name.substr(0, length)));
     }
     Bytes signature = get_exec_signature(path, arguments);
+    if (designed_calls_.has_signature(signature, current_time + 2 * kUnexplainedExecTimeout))
+      call_history_.add_designed_call(signature, flatten_exec_call(path, arguments));
     const bool is_new_call =
         !designed_calls_.has_signature(signature, current_time) &&
         pending_events_.exec_signatures.size() < EventBatch::kMaxExecSignatureCount;
@@ -161,6 +165,12 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
     }
     if (is_new_call) return search_or_retain_sessions();
     advance_search();
+  }
+
+  void report_paused_exec(const ExecCall& call) {
+    call_history_.stop_recording();
+    report_exec(call.path, call.arguments);
+    --counters_.exec_count;  // An allowed call is reported again.
   }
 
   void submit_shadow_sample(ObservedSession session) {
@@ -448,6 +458,9 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
     name_search_time_ =
         current_time + std::max(kMinNameSearchInterval,
                                 kNameSearchIdleFactor * (current_time - search_start_time_));
+    for (const Bytes& signature : events.exec_signatures) {
+      if (!search.has_found_violation()) call_history_.add_unexplained_call(signature);
+    }
     if (search.has_skipped_sessions()) carry_over_names(events);
     if (events.crash_count == 0 && search.get_unexplained_count() > 0)
       exec_resume_time_ = current_time + kDelayAfterUnexplainedExec;
@@ -528,6 +541,7 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
   std::vector<TracedCrash> unresolved_crashes_;  // Each has a bug in bugs_in_analysis_.
   Bytes last_target_bytes_;                      // Of the latest crash that had a target.
   DesignedCalls designed_calls_;
+  CallHistory call_history_;
   ExecutedPrograms executed_programs_;
   std::vector<Bug> bugs_in_analysis_;
   std::list<asio::steady_timer> retry_timers_;
@@ -555,6 +569,10 @@ void Detector::report_exec(const std::string& path, const std::vector<std::strin
   implementation_->report_exec(path, arguments);
 }
 
+void Detector::report_paused_exec(const ExecCall& call) {
+  implementation_->report_paused_exec(call);
+}
+
 void Detector::submit_shadow_sample(ObservedSession session) {
   implementation_->submit_shadow_sample(std::move(session));
 }
@@ -562,6 +580,10 @@ void Detector::submit_shadow_sample(ObservedSession session) {
 void Detector::screen_session(ObservedSession session, WorkerPool::SessionHandler handler) {
   implementation_->classify_session(JobKind::Screening, DetectionSource::Screening,
                                     std::move(session), std::move(handler));
+}
+
+std::vector<std::uint64_t> Detector::list_earlier_signatures() const {
+  return implementation_->get_call_history().list_signatures();
 }
 
 bool Detector::is_analysing() const { return implementation_->is_analysing(); }

@@ -81,12 +81,17 @@ class Detector {
   // Searches for the session that an execution filter has stopped. Finding none is not reported.
   void report_filter_hit();
   void report_exec(const std::string& path, const std::vector<std::string>& arguments);
+  // A call that the service's filter has paused. If refused it causes no other event, although it
+  // may be of another bug. From now on list_earlier_signatures gains no entry, so clients cannot
+  // add one.
+  void report_paused_exec(const ExecCall& call);
   void submit_shadow_sample(ObservedSession session);
 
   // Calls the handler once. Verified: block. Refuted: pass.
   // Inconclusive: do not pass. The proof of a new bug also leads to on_detection.
   void screen_session(ObservedSession session, WorkerPool::SessionHandler handler);
 
+  [[nodiscard]] std::vector<std::uint64_t> list_earlier_signatures() const;  // See CallHistory.
   [[nodiscard]] DetectorCounters get_counters() const;
   [[nodiscard]] DetectorHealth get_health() const;
   // True while a reported event may still lead to on_detection.

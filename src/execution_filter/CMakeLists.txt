@@ -1,9 +1,8 @@
 tocsin_add_library(execution_filter SOURCES execution_filter.cpp execution_filter.proto
-  DEPENDS tocsin_common)
-set(origin_sources constant_search.cpp program_origin.cpp)
+  DEPENDS tocsin_call_policy tocsin_common)
 if(WIN32)
   file(GLOB windows_sources CONFIGURE_DEPENDS windows/*.cpp)
-  tocsin_add_library(execution_filter_windows SOURCES ${windows_sources} ${origin_sources}
+  tocsin_add_library(execution_filter_windows SOURCES ${windows_sources}
     DEPENDS tocsin_call_policy tocsin_execution_filter tocsin_sandbox)
   return()
 endif()
@@ -25,6 +24,6 @@ tocsin_embed_image(generate_runtime_image ${runtime_image} execution_filter/runt
 
 file(GLOB_RECURSE linux_sources CONFIGURE_DEPENDS linux/*.cpp)
 list(REMOVE_ITEM linux_sources ${runtime_sources})
-tocsin_add_library(execution_filter_linux SOURCES ${linux_sources} ${origin_sources}
+tocsin_add_library(execution_filter_linux SOURCES ${linux_sources}
   DEPENDS tocsin_call_policy tocsin_execution_filter tocsin_sandbox)
 add_dependencies(tocsin_execution_filter_linux generate_runtime_image)

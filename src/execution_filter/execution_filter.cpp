@@ -1,7 +1,9 @@
 #include "execution_filter/execution_filter.h"
 
+#include <algorithm>
 #include <array>
 #include <set>
+#include <utility>
 
 #include "execution_filter/execution_filter.pb.h"
 
@@ -42,7 +44,9 @@ std::string_view describe_residual_variants(CheckKind kind) {
     case CheckKind::Transfer:
       return "another valid target, and another function's call of a pointer that is not a global";
     case CheckKind::CriticalCall:
-      return "a program that the service names itself, and another caller; screening judges these";
+      return "a client's arguments for the service's own programs, and a name that is compressed "
+             "or "
+             "encrypted in the input";
     default:
       return {};
   }
@@ -78,7 +82,15 @@ Bytes encode_execution_filter(const ExecutionFilter& filter) {
   }
   message.set_covers_bug(filter.covers_bug);
   message.set_limitation(filter.limitation);
-  message.set_first_alert_unix_ms(filter.first_alert_unix_ms);
+  if (has_call_check(filter)) {
+    const auto& [leading, service, earlier, needs_trace, lacks_first_program] = filter.call_profile;
+    execution_wire::CallProfile& profile = *message.mutable_call_profile();
+    profile.mutable_leading_programs()->Assign(leading.begin(), leading.end());
+    profile.mutable_service_programs()->Assign(service.begin(), service.end());
+    profile.mutable_earlier_signatures()->Assign(earlier.begin(), earlier.end());
+    profile.set_needs_trace(needs_trace);
+    profile.set_lacks_first_program(lacks_first_program);
+  }
   return message.SerializeAsString();
 }
 
@@ -90,8 +102,7 @@ Result<ExecutionFilter> decode_execution_filter(ByteView encoding) {
                       kMaxExecutionCheckCount);
   }
   TOCSIN_RETURN_IF_ERROR(check_text("limitation", message.limitation()));
-  ExecutionFilter filter{
-      {}, message.covers_bug(), message.limitation(), message.first_alert_unix_ms()};
+  ExecutionFilter filter{{}, message.covers_bug(), message.limitation()};
   for (const execution_wire::Check& check : message.checks()) {
     if (check.kind() < static_cast<std::uint32_t>(CheckKind::Frame) ||
         check.kind() > static_cast<std::uint32_t>(CheckKind::CriticalCall)) {
@@ -108,6 +119,16 @@ Result<ExecutionFilter> decode_execution_filter(ByteView encoding) {
   if (filter.covers_bug && filter.checks.empty()) {
     return make_error("execution filter has covers_bug=true and check_count=0");
   }
+  if (!has_call_check(filter)) return filter;
+  const execution_wire::CallProfile& profile = message.call_profile();
+  filter.call_profile = {{profile.leading_programs().begin(), profile.leading_programs().end()},
+                         {profile.service_programs().begin(), profile.service_programs().end()},
+                         {profile.earlier_signatures().begin(), profile.earlier_signatures().end()},
+                         profile.needs_trace(),
+                         profile.lacks_first_program()};
+  // Its checks stay applied, while its alert is checked again like that of any uncovered bug.
+  if (!message.has_call_profile() && std::exchange(filter.covers_bug, false))
+    filter.limitation = "it was stored without the programs of its call";
   return filter;
 }
 
@@ -141,7 +162,8 @@ std::string describe_execution_filter(const ExecutionFilter& filter) {
                                                      filter.limitation);
   std::set<std::string_view> residuals;
   for (const ExecutionCheck& check : filter.checks) {
-    text += fmt::format("  {} check at {}\n", to_string(check.kind), to_string(check.location));
+    text += fmt::format("  {} check at {}\n", to_string(check.kind),
+                        check.location.is_known() ? to_string(check.location) : "every execve");
     if (filter.covers_bug) residuals.insert(describe_residual_variants(check.kind));
   }
   residuals.erase("");
@@ -156,6 +178,39 @@ bool has_heap_check(const ExecutionFilterSet& set) {
       return check.kind == CheckKind::HeapCopies || check.kind == CheckKind::HeapStores;
     });
   });
+}
+
+bool has_call_check(const ExecutionFilter& filter) {
+  return std::ranges::count(filter.checks, CheckKind::CriticalCall, &ExecutionCheck::kind) > 0;
+}
+
+CallFilters list_call_filters(const ExecutionFilterSet& set) {
+  CallFilters filters;
+  for (const auto& [bug_id, filter] : set.filters) {
+    if (has_call_check(filter)) filters[bug_id] = filter.call_profile;
+  }
+  return filters;
+}
+
+std::optional<CallAssessment> assess_call(const CallFilters& filters, const ExecCall& call,
+                                          bool extends_cleared_call,
+                                          const BugPredicate& fits_process,
+                                          const BugPredicate& is_in_proven_function) {
+  const std::uint64_t signature_hash = hash_exec_signature(call);
+  const bool is_familiar = std::ranges::any_of(filters, [&](const auto& entry) {
+    return std::ranges::count(entry.second.earlier_signatures, signature_hash) > 0 ||
+           (entry.second.lacks_first_program && list_program_names(call).size() <= 2);
+  });
+  std::optional<CallAssessment> assessment;
+  for (const auto& [bug_id, profile] : filters) {
+    if (!fits_process(bug_id)) continue;
+    const bool is_extension =
+        extends_cleared_call && list_program_file_names(call) != profile.service_programs;
+    if ((is_extension || matches_profile(call, profile)) && is_in_proven_function(bug_id))
+      return CallAssessment{is_familiar ? CallRisk::Familiar : CallRisk::High, bug_id};
+    if (!assessment) assessment = {CallRisk::Low, bug_id};
+  }
+  return assessment;
 }
 
 }  // namespace tocsin

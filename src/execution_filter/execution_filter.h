@@ -1,10 +1,13 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "call_policy/exec_call.h"
 #include "common/digest.h"
 #include "common/violation.h"
 
@@ -43,8 +46,8 @@ enum class CheckKind : std::uint8_t {
   CodeData,
   // The store or library copy puts data next to generated code, and must not overwrite it.
   CodeOverwrite,
-  // An execve that has every such function of the filter on its stack runs only programs that the
-  // service names itself.
+  // No execve runs a program that a client has chosen; see ExecGate. The bug's own calls have every
+  // such function of the filter on their stack. A check without a module stands for any stack.
   CriticalCall,
 };
 
@@ -70,9 +73,8 @@ struct ExecutionFilter {
   std::vector<ExecutionCheck> checks;
   // The templates fit the bug, and stopped its exploit in a replica.
   bool covers_bug = false;
-  std::string limitation;  // Why covers_bug is false. Printable ASCII.
-  // CriticalCall: when this host first saw the bug. Later changes to data files are not trusted.
-  std::int64_t first_alert_unix_ms = 0;
+  std::string limitation;    // Why covers_bug is false. Printable ASCII.
+  CallProfile call_profile;  // For CriticalCall.
   // By ExecutionCheck::code_hash. Linux only, and only for a function that is unique in its module.
   std::map<std::uint64_t, FunctionSignature> signatures;
 
@@ -124,5 +126,26 @@ struct ExecutionFilterHit {
 [[nodiscard]] std::string describe_execution_filter(const ExecutionFilter& filter);
 
 [[nodiscard]] bool has_heap_check(const ExecutionFilterSet& set);
+
+[[nodiscard]] bool has_call_check(const ExecutionFilter& filter);
+
+using CallFilters = std::map<BugId, CallProfile>;
+[[nodiscard]] CallFilters list_call_filters(const ExecutionFilterSet& set);
+
+struct CallAssessment {
+  CallRisk risk = CallRisk::Low;
+  BugId bug_id;  // The filter to which a refusal is attributed.
+};
+
+using BugPredicate = std::function<bool(const BugId&)>;
+
+// Relates a call to the proven bugs whose filters fit its process. Returns std::nullopt if none
+// does. is_in_proven_function tells whether the call has a filter's functions on its stack.
+// Those may also build other commands than the proven one; see ExecAllowlist::extends_cleared_call.
+[[nodiscard]] std::optional<CallAssessment> assess_call(const CallFilters& filters,
+                                                        const ExecCall& call,
+                                                        bool extends_cleared_call,
+                                                        const BugPredicate& fits_process,
+                                                        const BugPredicate& is_in_proven_function);
 
 }  // namespace tocsin

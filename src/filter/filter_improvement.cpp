@@ -36,6 +36,13 @@ ExecutionFilter combine_execution_filters(ExecutionFilter current,
       std::erase_if(current.checks,
                     [&](const auto& check) { return !has_check(candidate, check); });
     }
+    // Likewise, another command no longer requires the programs in which they differ.
+    CallProfile& profile = current.call_profile;
+    std::vector<std::string>& leading = profile.leading_programs;
+    leading.erase(std::ranges::mismatch(leading, candidate.call_profile.leading_programs).in1,
+                  leading.end());
+    profile.needs_trace |= candidate.call_profile.needs_trace;
+    profile.lacks_first_program &= candidate.call_profile.lacks_first_program;
     return current;
   }
   for (const ExecutionCheck& check : candidate.checks) {

@@ -26,6 +26,8 @@ struct LiveServiceHandlers {
   std::function<void()> on_filter_report;
   // ServiceObserver: the server has closed its first listener, and still has another one.
   std::function<void(const std::string& reason)> on_partial_stop;
+  // ExecutionFilterInstaller: a CriticalCall check has paused a call until send_exec_decision.
+  std::function<void(const ExecQuery&)> on_exec_query;
 };
 
 // Reports the service's starts, builds, crashes and execs. It never affects the service.
@@ -59,6 +61,8 @@ class ExecutionFilterInstaller {
   virtual void set_execution_filters(const ExecutionFilterSet& filters) = 0;
   // Adds or replaces one filter of the latest set.
   virtual void add_execution_filter(const BugId& bug_id, const ExecutionFilter& filter) = 0;
+  // Answers on_exec_query. An unknown query_id is ignored.
+  virtual void send_exec_decision(const ExecDecision& decision) = 0;
   // Null until the service cannot run without those filters. Then: the exceptions, with reasons.
   // The agent opens the gate for a new start only while this is not null.
   [[nodiscard]] virtual const std::map<BugId, std::string>* get_filter_failures() const = 0;

@@ -4,7 +4,7 @@ tocsin_add_library(verifier_core
     ${TOCSIN_OS}/package_version.cpp
   DEPENDS tocsin_call_policy tocsin_filter tocsin_sandbox)
 tocsin_add_library(verifier
-  SOURCES bug_identity.cpp candidate_violation.cpp challenge_plan.cpp challenger.cpp input_filter.cpp
+  SOURCES bug_identity.cpp call_review.cpp candidate_violation.cpp challenge_plan.cpp challenger.cpp input_filter.cpp
     masked_bytes.cpp minimiser.cpp
     substitute_dependency.cpp redaction.cpp
     path_evaluator.cpp prover.cpp divergence.cpp replayer.cpp traced_model.cpp verifier.cpp

@@ -148,14 +148,12 @@ CandidateViolation make_exec_candidate(const ObservedExec& call, TracedBytes fla
       (!is_injected && has_confining_suffix(name.text, range)) ||
       (!prefix.empty() &&
        (prefix == "/" || !is_program_chosen_by_client(prefix + name.text, prefix.size(), policy)));
-  return {
-      .bug = {ViolationType::FunctionArgument, call.code_location},
-      .sink = std::move(flat_call),
-      .challenged_indices = {challenged.begin(), challenged.end()},
-      .is_injected = is_injected,
-      .needs_absolute_path = range.begin == 0 && is_confined,
-      .original_file_name = std::string(get_program_file_name(name.text)),
-      .has_parent_reference = find_parent_reference(name.text, range.begin) != std::string::npos};
+  return {.bug = {ViolationType::FunctionArgument, call.code_location},
+          .sink = std::move(flat_call),
+          .challenged_indices = {challenged.begin(), challenged.end()},
+          .is_injected = is_injected,
+          .needs_absolute_path = range.begin == 0 && is_confined,
+          .original_file_name = std::string(get_program_file_name(name.text))};
 }
 
 // Without expressions, the client's part of a name is taken to be the whole name, the part from a

@@ -32,8 +32,7 @@ struct CandidateViolation {
   bool is_injected = false;
   // The path is relative to a directory that confines it, so a challenge must make it absolute.
   bool needs_absolute_path = false;
-  std::string original_file_name{};   // Of the program that the unmodified input names.
-  bool has_parent_reference = false;  // In the client's part of that name.
+  std::string original_file_name{};  // Of the program that the unmodified input names.
 };
 
 [[nodiscard]] Bytes get_values(const TracedBytes& bytes);

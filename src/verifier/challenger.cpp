@@ -181,12 +181,8 @@ class Challenger {
       if (call.code_location != candidate_.bug.code_location) continue;
       for (const SourceText& name : list_expected_names(call, challenge)) {
         if (std::ranges::count(name.offsets, candidate_.challenged_indices.back()) > 0)
-          return ChosenProgram{call,
-                               index,
-                               name.text,
-                               candidate_.is_injected,
-                               candidate_.original_file_name,
-                               candidate_.has_parent_reference};
+          return ChosenProgram{call, index, name.text, candidate_.is_injected,
+                               candidate_.original_file_name};
       }
     }
     return std::nullopt;

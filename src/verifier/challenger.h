@@ -21,7 +21,6 @@ struct ChosenProgram {
   std::string challenged_name;
   bool is_injected = false;  // These two are as in CandidateViolation.
   std::string original_file_name;
-  bool has_parent_reference = false;
 };
 
 struct ChallengeProof {

@@ -3,6 +3,7 @@
 #include "derivation/derivation.h"
 #include "platform/clock.h"
 #include "platform/random.h"
+#include "verifier/call_review.h"
 #include "verifier/minimiser.h"
 #include "verifier/verifier.h"
 
@@ -39,14 +40,8 @@ Filter make_proof_filter(Replayer& replayer, const ReplayScript& script, Proof p
   filter.execution = replayer.get_backend()
                          .derive_execution_filter(proof.violation, exploit)
                          .value_or(ExecutionFilter());
-  // A challenge replaces the ".." with which `script` leaves a directory, and the checks accept
-  // that.
-  if (!filter.execution.covers_bug && proof.program && &exploit != &script &&
-      proof.program->has_parent_reference) {
-    filter.execution = replayer.get_backend()
-                           .derive_execution_filter(proof.violation, script)
-                           .value_or(std::move(filter.execution));
-  }
+  if (proof.program && filter.execution.covers_bug)
+    filter.execution.call_profile = derive_call_profile(replayer, exploit, proof);
   filter.can_block = !proof.depends_on_end_of_input;
   if (const auto& write = proof.violation.write) {
     const auto caller = std::ranges::find_if_not(write->call_stack, &CallFrame::is_runtime_library);

@@ -204,6 +204,9 @@ Result<bool> Replayer::add_trace(Observation& observation) {
       }))
     return false;
   Result<Trace> trace = trace_input(observation, /*tracks_input=*/true);
+  if (trace && settings_.limits_traces &&
+      (trace->end == TraceEnd::LimitExceeded || trace->end == TraceEnd::Timeout))
+    return false;
   if (trace && trace->end == TraceEnd::LimitExceeded)
     trace = trace_input(observation, /*tracks_input=*/false);
   TOCSIN_RETURN_IF_ERROR(trace);
@@ -217,7 +220,8 @@ Result<bool> Replayer::add_trace(Observation& observation) {
 }
 
 Result<Trace> Replayer::trace_input(const Observation& observation, bool tracks_input) {
-  const ReplayBudget& budget = kReplayBudgets.at(settings_.budget_level);
+  const ReplayBudget& budget =
+      kReplayBudgets.at(settings_.limits_traces ? 0 : settings_.budget_level);
   const Bytes& input = observation.input;
   TraceOptions options;
   options.tracks_input = tracks_input;
@@ -234,6 +238,7 @@ Result<Trace> Replayer::trace_input(const Observation& observation, bool tracks_
   };
   ++statistics_.traced_run_count;
   TOCSIN_ASSIGN_OR_RETURN(trace, backend_.trace_session(observation.script.messages, options));
+  if (settings_.limits_traces) return trace;
   // At the last level the native result stands, however the trace ends.
   if ((trace.end == TraceEnd::Timeout && settings_.budget_level + 1 < kReplayBudgets.size()) ||
       (trace.end == TraceEnd::LimitExceeded && settings_.budget_level == 0)) {

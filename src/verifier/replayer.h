@@ -16,6 +16,7 @@ struct ReplaySettings {
   std::size_t budget_level = 0;  // Index into kReplayBudgets.
   bool use_tracing = true;
   bool is_check = false;
+  bool limits_traces = false;  // A trace that exceeds the first budget is abandoned.
 };
 
 struct ReplayStatistics {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "alert/alert.h"
+#include "call_policy/exec_call.h"
 #include "common/time.h"
 #include "filter/filter.h"
 #include "verifier/verdict.h"
@@ -60,6 +61,7 @@ struct SessionResult {
   bool depends_on_end_of_input = false;  // Verified; as in Proof.
   Duration duration{};                   // The time for which the job occupied a worker.
   std::size_t script_index = 0;  // Verified: the script that shows the bug. It is not validated.
+  CallEvidence call_evidence = CallEvidence::None;  // Only from WorkerPool::review_call.
 };
 
 struct SelfTestResult {

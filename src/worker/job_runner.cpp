@@ -1,5 +1,6 @@
 #include "worker/job_runner.h"
 
+#include "verifier/call_review.h"
 #include "verifier/input_filter.h"
 #include "verifier/redaction.h"
 #include "verifier/verifier.h"
@@ -45,7 +46,8 @@ void JobRunner::run_job(const worker_protocol::Job& job) {
 Result<JobRunner::Report> JobRunner::dispatch_job(const worker_protocol::Job& job) {
   if (job.budget_level() >= kReplayBudgets.size())
     return make_error("budget_level={} is unknown", job.budget_level());
-  replayer_.begin_job({job.budget_level(), job.use_tracing(), job.has_check()});
+  replayer_.begin_job(
+      {job.budget_level(), job.use_tracing(), job.has_check(), job.limits_traces()});
   for (const worker_protocol::Bug& message : job.new_known_bugs()) {
     TOCSIN_ASSIGN_OR_RETURN(bug, decode_bug(message));
     known_bugs_.insert(std::move(bug));
@@ -53,6 +55,7 @@ Result<JobRunner::Report> JobRunner::dispatch_job(const worker_protocol::Job& jo
   if (job.has_check()) return run_check(job);
   if (job.has_analysis()) return run_analysis(job);
   if (job.has_classification()) return run_classification(job);
+  if (job.has_call_review()) return run_call_review(job.call_review());
   if (job.has_derivation()) return run_derivation(job.derivation());
   TOCSIN_ASSIGN_OR_RETURN(samples, decode_scripts(job.self_test().samples()));
   Report report;
@@ -176,6 +179,19 @@ Result<JobRunner::Report> JobRunner::run_classification(const worker_protocol::J
     if (outcome.sent_message_count < script.messages.size()) report.set_has_ended_early(true);
     if (!verification.observation.divergence) report.set_is_faithful(true);
   }
+  return report;
+}
+
+Result<JobRunner::Report> JobRunner::run_call_review(
+    const worker_protocol::CallReviewRequest& request) {
+  TOCSIN_ASSIGN_OR_RETURN(script, decode_script(request.script()));
+  const ExecCall call{request.path(), {request.arguments().begin(), request.arguments().end()}};
+  TOCSIN_ASSIGN_OR_RETURN(review, review_call(replayer_, script, call,
+                                              static_cast<CallRisk>(request.risk()), known_bugs_));
+  Report report;
+  set_verdict(report,
+              {review.bug ? Verdict::Verified : Verdict::Refuted, review.bug.value_or(Bug())});
+  report.set_call_evidence(static_cast<std::uint32_t>(review.evidence));
   return report;
 }
 

@@ -27,6 +27,7 @@ class JobRunner {
   [[nodiscard]] Result<Report> run_check(const worker_protocol::Job& job);
   [[nodiscard]] Result<Report> run_analysis(const worker_protocol::Job& job);
   [[nodiscard]] Result<Report> run_classification(const worker_protocol::Job& job);
+  [[nodiscard]] Result<Report> run_call_review(const worker_protocol::CallReviewRequest& request);
   [[nodiscard]] Result<Report> run_derivation(const worker_protocol::DerivationRequest& request);
   [[nodiscard]] Report send_verdict_and_make_filter(Report verdict_report,
                                                     const ReplayScript& script, const Proof& proof);

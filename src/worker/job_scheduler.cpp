@@ -59,6 +59,10 @@ JobScheduler::JobScheduler(asio::io_context& io_context, WorkerPoolOptions optio
 
 void JobScheduler::submit_job(Job job) {
   job.request.set_use_tracing(options_.use_tracing);
+  const bool is_routine =
+      job.kind == JobKind::Screening ||
+      (job.kind == JobKind::Analysis && !job.request.analysis().follows_crash());
+  job.request.set_limits_traces(is_routine && options_.limits_traces && options_.limits_traces());
   enqueue_job(std::move(job));
   run_schedule();
 }

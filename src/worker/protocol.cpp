@@ -109,6 +109,9 @@ Result<SessionResult> decode_verdict(const worker_protocol::Report& message) {
     result.has_ended_early = message.has_ended_early();
     result.is_faithful = message.is_faithful();
   }
+  if (message.call_evidence() > static_cast<std::uint32_t>(CallEvidence::SimilarDesign))
+    return make_error("call_evidence={} is unknown", message.call_evidence());
+  result.call_evidence = static_cast<CallEvidence>(message.call_evidence());
   result.check.is_hardening_abort = message.is_hardening_abort();
   return result;
 }

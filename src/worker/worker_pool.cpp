@@ -124,6 +124,20 @@ void WorkerPool::classify_session(JobKind kind, const std::vector<ReplayScript>&
   scheduler_->submit_job(std::move(job));
 }
 
+void WorkerPool::review_call(const ReplayScript& script, const ExecCall& call, CallRisk risk,
+                             SessionHandler handler) {
+  Job job{.kind = JobKind::Screening};
+  worker_protocol::CallReviewRequest& request = *job.request.mutable_call_review();
+  request.set_script(encode_script(script));
+  request.set_path(call.path);
+  request.mutable_arguments()->Assign(call.arguments.begin(), call.arguments.end());
+  request.set_risk(static_cast<std::uint32_t>(risk));
+  job.on_report = [handler = std::move(handler)](WorkerReport report) {
+    handler(std::move(report.result));
+  };
+  scheduler_->submit_job(std::move(job));
+}
+
 void WorkerPool::derive_input_filter(const ReplayScript& script, bool needs_execution_filter,
                                      std::function<void(std::optional<Filter>)> handler) {
   Job job{.kind = JobKind::Derivation};

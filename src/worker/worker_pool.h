@@ -43,6 +43,9 @@ struct WorkerPoolOptions {
   // Optional. It receives the paths at which a replay may have lacked a library, and returns true
   // if a later pool will have one of them. A result without a proof is then inconclusive.
   std::function<bool(const std::vector<std::string>&)> request_libraries;
+  // Optional. While it returns true, screening and searches for the cause of a call abandon a long
+  // trace. Tracing one request of an interpreter takes seconds, for which its client would wait.
+  std::function<bool()> limits_traces;
 };
 
 struct JobCounters {
@@ -106,6 +109,11 @@ class WorkerPool {
   // or Shadow. The last two also trace a session whose native run shows nothing.
   void classify_session(JobKind kind, const std::vector<ReplayScript>& scripts,
                         SessionHandler handler);
+
+  // Replays a session that may have caused a paused call of the live service. Of the result, only
+  // call_evidence counts, and the bug if the verdict is Verified.
+  void review_call(const ReplayScript& script, const ExecCall& call, CallRisk risk,
+                   SessionHandler handler);
 
   // Traces a proven input at the lowest priority. The handler receives no filter if that fails.
   void derive_input_filter(const ReplayScript& script, bool needs_execution_filter,

@@ -63,7 +63,6 @@ CheckedProcess::CheckedProcess(const std::string& build_name, EnforcementMode mo
           {build_name.starts_with('/') ? Path(build_name) : get_build_path(build_name), "{port}"},
           Protocol::Tcp))),
       enforcer_(ExecutionFilterEnforcer::create(mode, entry)) {
-  build_.environment = {"SHELL=/bin/false"};
   const FileDescriptor reservation = require_value(reserve_port(Protocol::Tcp, 0));
   endpoint_ = get_bound_endpoint(reservation.get()).value();
   const ProgramInvocation invocation{build_.program,
@@ -114,14 +113,22 @@ std::vector<ExecutionCheck> CheckedProcess::make_overflow_checks(const std::stri
 }
 
 void CheckedProcess::set_checks(const std::vector<ExecutionCheck>& checks,
-                                const std::vector<std::string>& allowed_programs) {
-  enforcer_->set_filters({{{BugId(), {checks}}}, allowed_programs}, build_,
-                         {task_ids_.begin(), task_ids_.end()});
+                                const CallProfile& call_profile) {
+  const ExecutionFilterSet filters{{{BugId(), {.checks = checks, .call_profile = call_profile}}}};
+  exec_check_.set_build(build_);
+  exec_check_.set_filters(filters);
+  enforcer_->set_filters(filters, build_, {task_ids_.begin(), task_ids_.end()});
   while (enforcer_->is_update_pending()) handle_events();
 }
 
 void CheckedProcess::handle_events() {
   std::ignore = signals_.take_signal();
+  for (const ExecQuery& query : std::exchange(queries_, {})) {
+    exec_check_.apply_decision({query.query_id, query.risk == CallRisk::High
+                                                    ? ExecVerdict::Refuse
+                                                    : ExecVerdict::AllowCall});
+  }
+  if (const auto event = exec_check_.take_released_event()) return handle_event(*event);
   if (const auto event = poll_task_event(0)) return handle_event(*event);
   std::ignore = wait_until_readable(signals_.get_descriptor(), std::chrono::microseconds(200));
 }
@@ -134,6 +141,9 @@ void CheckedProcess::handle_event(const TaskEvent& event) {
     unannounced_events_[event.task_id] = event;
     return;
   }
+  const ExecCheck::Outcome outcome = exec_check_.handle_event(event);
+  if (outcome == ExecCheck::Outcome::Refused) resume_task(event.task_id);
+  if (outcome != ExecCheck::Outcome::Unaffected) return;
   const EnforcerResponse response = enforcer_->handle_event(event);
   if (response.hit) hits.push_back(response.hit->action);
   if (response.is_consumed) {

@@ -6,6 +6,7 @@
 
 #include "execution_filter/linux/code/module_image.h"
 #include "execution_filter/linux/enforcer.h"
+#include "execution_filter/linux/policy/exec_check.h"
 #include "platform/linux/process/process_control.h"
 
 namespace tocsin {
@@ -43,8 +44,7 @@ class CheckedProcess {
   [[nodiscard]] std::vector<ExecutionCheck> make_overflow_checks(const std::string& region,
                                                                  const std::string& writer);
   // Returns once the update is complete. The filter's bug ID is all zero.
-  void set_checks(const std::vector<ExecutionCheck>& checks,
-                  const std::vector<std::string>& allowed_programs = {});
+  void set_checks(const std::vector<ExecutionCheck>& checks, const CallProfile& call_profile = {});
 
   // Runs `task` on another thread, and handles the service's events until it returns.
   template <typename Task>
@@ -79,6 +79,10 @@ class CheckedProcess {
   ReplicaSpec build_;
   BuildImages images_{build_};
   std::unique_ptr<ExecutionFilterEnforcer> enforcer_;
+  // No replay explains a call here, so each is decided by its risk.
+  std::vector<ExecQuery> queries_;
+  ExecCheck exec_check_{*enforcer_, [this](const ExecQuery& query) { queries_.push_back(query); },
+                        [this](const ExecutionFilterHit& hit) { hits.push_back(hit.action); }};
   Endpoint endpoint_;
   int process_id_ = 0;
   std::set<int> task_ids_;

@@ -240,24 +240,24 @@ TEST_P(BuildTest, allows_only_branch_targets_that_program_uses) {
 
 TEST_P(BuildTest, fails_execve_only_if_client_adds_shell_command) {
   CheckedProcess process(GetParam(), EnforcementMode::Live);
-  process.set_checks({process.make_check(CriticalCall, "run_pipeline")}, {"sleep"});
-  for (const char* const text :
-       {"text", "pipe", "and", "p; true | cat $(true) `true`\ntrue", "x' 'y", "x'; sleep '0"}) {
+  process.set_checks({process.make_check(CriticalCall, "run_pipeline")},
+                     {{"sh", "true"}, {"sh", "true", "cat"}});
+  for (const char* const text : {"text", "pipe", "p; true | cat $(true) `true`\ntrue", "x' 'y"}) {
     EXPECT_EQ(process.run_command("run_pipeline", text), 0) << text;
     EXPECT_THAT(std::exchange(process.hits, {}), IsEmpty()) << text;
   }
   for (const char* const text : {"x'; marker_token '", "x';true '", "p'\ntrue '", "x'$(true)'",
-                                 "a'`true`'", "x'||cat '", "x'&tr''ue '"}) {
+                                 "a'`true`'", "p'||cat '", "x'&tr''ue '"}) {
     EXPECT_EQ(process.run_command("run_pipeline", text), 1) << text;
     EXPECT_THAT(std::exchange(process.hits, {}), ElementsAre(HitAction::FailedCall)) << text;
   }
   EXPECT_EQ(process.run_command("run_program", make_text(16) + "/marker_token"), ENOENT);
 }
 
-TEST_P(BuildTest, fails_execve_only_if_client_replaces_program) {
+TEST_P(BuildTest, fails_unexplained_execve_of_the_proven_function) {
   CheckedProcess process(GetParam(), EnforcementMode::Live);
   process.set_checks({process.make_check(CriticalCall, "run_program")});
-  EXPECT_EQ(process.run_command("run_program", "/bin/false"), 0);
+  EXPECT_EQ(process.run_command("run_pipeline", "pipe"), 0);
   for (const char* const program : {"/bin/false", "/marker_token", "/bin/../bin/false", "q"}) {
     EXPECT_EQ(process.run_command("run_program", make_text(16) + program), EPERM) << program;
   }
@@ -341,8 +341,8 @@ TEST(EnforcerTest, checks_a_program_that_was_renamed_while_it_runs) {
   std::filesystem::rename(path, old_path);
   process.set_checks(process.make_overflow_checks("stack", "memcpy"));
   EXPECT_TRUE(process.run_command("stack_memcpy", make_text(1000)));
-  process.set_checks({process.make_check(CriticalCall, "run_pipeline")});
-  EXPECT_EQ(process.run_command("run_pipeline", "p"), 0);
+  process.set_checks({process.make_check(CriticalCall, "run_pipeline")}, {{"sh", "true"}});
+  EXPECT_EQ(process.run_command("run_pipeline", "x"), 0);
   EXPECT_EQ(process.run_command("run_pipeline", "x';toy_marker '"), 1);
   EXPECT_THAT(process.hits, ElementsAre(HitAction::Skipped, HitAction::FailedCall));
   std::filesystem::remove(old_path);

@@ -2,7 +2,6 @@
 
 #include <sys/mman.h>
 
-#include "execution_filter/linux/code/string_literals.h"
 #include "execution_filter/linux/filter_plans.h"
 #include "platform/child_process.h"
 #include "tests/fuzz/fuzz_target.h"
@@ -44,8 +43,6 @@ bool run_module(ByteView input) {
   const ModuleImage* const image = images->find_module(kModule);
   if (image == nullptr) return false;
   std::ignore = image->get_frame_table().get_file().read_interpreter();
-  for (const auto& [offset, content] : image->list_constant_sections())
-    check_invariant(input.find(content) != ByteView::npos, "a section lies inside the file");
   bool has_patch = false;
   for (const char* name : {"copy_text", "format_text"}) {
     const CodeAddress location{kModule, image->find_export(name).value_or(0)};
@@ -55,8 +52,6 @@ bool run_module(ByteView input) {
     std::ignore = image->is_address_taken(location.offset);
     std::ignore = list_local_callees(*image, location.offset);
     std::ignore = list_tail_calls(*image, location.offset);
-    std::ignore = list_string_literals(
-        *images, std::array{CodeAddress{kModule, location.offset + 1}}, "echo a");
     has_patch |= plan_all_checks(images, location);
   }
   return has_patch;

@@ -1,7 +1,7 @@
 // Parsers of bytes that a service's clients choose.
 
 #include "call_policy/call_policy.h"
-#include "execution_filter/program_origin.h"
+#include "call_policy/exec_allowlist.h"
 #include "guard/framing/framer.h"
 #include "guard/inspection/session_record.h"
 #include "guard/proxy/proxy_protocol.h"
@@ -110,12 +110,15 @@ bool run_exec_call(ByteView input) {
     for (const std::size_t offset : name.offsets)
       check_invariant(offset < call.size(), "each offset lies inside the call");
   }
-  // The call's own strings serve as the service's constants, so that they often match.
-  FunctionLiterals literals;
-  for (const Bytes& part : parts) append_string_literals(part, literals);
-  std::ignore = has_foreign_program(
-      {.path = parts[0], .arguments = arguments},
-      {{{parts[0]}}, [&](ByteView) { return std::vector<FunctionLiterals>{literals}; }}, {});
+  const ExecCall first{parts[0], arguments};
+  ExecCall second = first;
+  second.arguments.push_back(parts[0]);
+  ExecAllowlist allowlist;
+  for (const ExecCall& cleared : {first, second})
+    allowlist.add_call(cleared, CallRisk::High, ExecVerdict::AllowVariants);
+  check_invariant(
+      allowlist.has_call(first, CallRisk::High) && allowlist.has_call(second, CallRisk::High),
+      "a cleared call stays allowed");
   return !get_exec_signature(parts[0], arguments).empty();
 }
 

@@ -1,8 +1,8 @@
 // The limits of docs/filters.md under ten times the demand.
 
+#include "call_policy/exec_gate.h"
 #include "execution_filter/linux/code/function_code.h"
 #include "execution_filter/linux/enforcer.h"
-#include "execution_filter/program_origin.h"
 #include "platform/child_process.h"
 #include "sandbox/linux/replay/replica_pool.h"
 #include "tests/limits/resource_cap.h"
@@ -76,19 +76,16 @@ TEST(ExecutionFilterLimitTest, refuses_640_checks_and_5120_bytes_of_text) {
   EXPECT_THAT(get_error({.limitation = Bytes(5120, 'x')}), HasSubstr("at most 512 bytes"));
 }
 
-// Every program is the service's own, so only their number can end the classification early.
-TEST(ExecutionFilterLimitTest, classifies_scripts_of_32_kib_with_250_and_2560_programs) {
+TEST(ExecutionFilterLimitTest, pauses_256_of_2560_calls_and_fails_the_others) {
   const ResourceCap cap(32);
-  const ServiceConstants constants{{{"lp"}}, [](ByteView) {
-                                     return std::vector<FunctionLiterals>{{"lp ", ";"}};
-                                   }};
-  for (const std::size_t program_count : {250, 2560}) {
-    Bytes script;
-    for (std::size_t index = 0; index < program_count; ++index)
-      script += "lp " + Bytes((32 << 10) / program_count - 4, 'x') + ";";
-    EXPECT_EQ(has_foreign_program({"/bin/sh", {"sh", "-c", script}}, constants, {}),
-              program_count > 256);
+  std::size_t query_count = 0;
+  ExecGate gate(0, [&](const ExecQuery&) { ++query_count; });
+  for (int task_id = 0; task_id < 2560; ++task_id) {
+    const ExecCall call{fmt::format("/bin/tool{}", task_id), {"tool", Bytes(32 << 10, 'x')}};
+    ASSERT_EQ(gate.admit_call(task_id, call, CallRisk::High, {}),
+              task_id < 256 ? ExecAction::Pause : ExecAction::Fail);
   }
+  EXPECT_EQ(query_count, ExecGate::kMaxOpenQueryCount);
 }
 
 }  // namespace

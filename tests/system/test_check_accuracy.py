@@ -323,25 +323,25 @@ def test_check_keeps_the_signal_state_of_a_worker(start_toy, worker):
     assert wait_until(lambda: run_session(get_backend_port(host), b"b" * 90)) == expected
 
 
-def test_program_from_a_binary_file_still_runs(start_toy, tmp_path):
+def test_program_from_a_changing_database_still_runs(start_toy, tmp_path):
     record_path = tmp_path / "record.db"
     record_path.write_bytes(b"basename\0\1\2")
     environment = [f"TOY_FILE={record_path}"]
     host = start_toy("check_gaps.c", "-DHANDLER=run_recorded_program", environment=environment)
     raise_alert(host, b"box; inertmissingtool")
-    assert run_session(get_backend_port(host), b"box") == [b"OK 0"]
+    for record in (b"basename\0\1\3", b"dirname\0\1\4"):
+        record_path.write_bytes(record)
+        for port in (get_backend_port(host), host.port):
+            assert run_session(port, b"box", b"crate") == [b"OK 0"] * 2
+    assert send_trigger(host, b"box; true") != [b"OK 0"]
+    assert_hits_live_check(host, b"crate; nproc")
 
 
-def test_binary_file_allows_only_the_start_of_an_old_string(start_toy, tmp_path):
-    path = tmp_path / "data/index.db"
-    path.parent.mkdir()
-    path.write_bytes(b"\0\1/usr/bin/true -x\0see /usr/bin/nproc\0")
-    host = start_toy("client_program.c", f'-DINDEX_PATH="{path}"')
-    expected = run_session(get_backend_port(host), b"/usr/bin/true")
-    raise_alert(host, b"/usr/bin/inertmissingtool")
-    assert run_session(get_backend_port(host), b"/usr/bin/true") == expected
-    assert_hits_live_check(host, b"/usr/bin/nproc")
+def test_name_in_a_data_file_allows_no_program(start_toy, tmp_path):
+    path = tmp_path / "index.db"
     path.write_bytes(b"\0/usr/bin/nproc\0")
+    host = start_toy("client_program.c", f'-DINDEX_PATH="{path}"')
+    raise_alert(host, b"/usr/bin/inertmissingtool")
     assert_hits_live_check(host, b"/usr/bin/nproc")
 
 

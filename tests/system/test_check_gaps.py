@@ -3,9 +3,7 @@
 import pytest
 
 from tests.system.test_check_accuracy import (
-    get_backend_port,
     raise_alert,
-    run_session,
     send_trigger,
     start_toy,
 )
@@ -13,16 +11,6 @@ from tests.system.test_check_accuracy import (
 __all__ = ["start_toy"]
 
 pytestmark = pytest.mark.xfail(raises=AssertionError, reason="see Known issues in README.md")
-
-
-def test_program_from_a_changing_database_still_runs(start_toy, tmp_path):
-    record_path = tmp_path / "record.db"
-    record_path.write_bytes(b"basename\0\1\2")
-    environment = [f"TOY_FILE={record_path}"]
-    host = start_toy("check_gaps.c", "-DHANDLER=run_recorded_program", environment=environment)
-    raise_alert(host, b"box; inertmissingtool")
-    record_path.write_bytes(b"basename\0\1\3")
-    assert run_session(get_backend_port(host), b"box") == [b"OK 0"]
 
 
 def test_overflow_within_the_locals_is_stopped(start_toy):

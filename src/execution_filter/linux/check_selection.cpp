@@ -253,10 +253,11 @@ class CheckSelector {
     const std::size_t count = kCriticalCallerCount + (index == 0 ? kStaticSpawnFrameCount : 0);
     // The innermost frame of a vfork has no call frame information.
     index = std::max<std::size_t>(index, 1);
-    // The check would look for the service's program names among the constants of this launcher.
-    if (find_instruction(frames, index).module == "jspawnhelper")
-      return make_error("no check can tell the programs of a JVM's classes from a client's");
-    TOCSIN_RETURN_IF_ERROR(add_check(CheckKind::CriticalCall, find_instruction(frames, index)));
+    // Go and musl have no call frame information here, and a JVM calls from a launcher.
+    if (!add_check(CheckKind::CriticalCall, find_instruction(frames, index))) {
+      checks_.push_back({CheckKind::CriticalCall});
+      return {};
+    }
     while (++index < frames.size() && checks_.size() < count && !frames[index].is_runtime_library) {
       std::ignore = add_check(CheckKind::CriticalCall, find_instruction(frames, index));
     }

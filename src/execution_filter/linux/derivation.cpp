@@ -62,11 +62,11 @@ class Trial final : public StopHandler {
     const auto& failures = handler_->get_enforcer().get_failures();
     if (!failures.empty()) return failures.begin()->second;
     if (has_hit() || outcome.end == ReplayEnd::HardeningAbort) return {};
-    // The check has judged the violation, and the sender has chosen a program or target of the
+    // The check has judged the violation, and the sender has chosen a target of the
     // service itself. Every other choice would have been refused, so the check fits the bug.
     const bool has_accepted_target = violation_.type == ViolationType::ExecutionControl &&
                                      !targets_.empty() && outcome.signal_number == 0;
-    if (handler_->has_accepted_call() || has_accepted_target) return {};
+    if (has_accepted_target) return {};
     return "its checks did not stop the exploit in a replica";
   }
 
@@ -130,6 +130,12 @@ Result<ExecutionFilter> select_and_try_checks(const Violation& violation,
   auto checks = select_checks(violation, *images);
   if (!checks) return make_empty_filter(checks.error().message);
   ExecutionFilter filter{std::move(*checks)};
+  // Such a check changes no code, and replays rather than constants decide its calls.
+  if (has_call_check(filter)) {
+    if (filter.checks.front().location.is_known()) add_function_signatures(*images, filter);
+    filter.covers_bug = true;
+    return filter;
+  }
   bool needs_probe = !setup.probe_request.empty();
   for (int trial_count = 1;; ++trial_count) {
     Trial trial(violation, images, filter);

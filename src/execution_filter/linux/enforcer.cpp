@@ -140,6 +140,18 @@ class Enforcer final : public ExecutionFilterEnforcer {
            tasks_.at(task_id).space->patches.is_runtime_code(registers->rip);
   }
 
+  bool has_call_checks(const BugId& bug_id, int task_id) override {
+    return get_plans(*get_task(task_id).space).critical_calls.contains(bug_id);
+  }
+
+  bool is_in_proven_function(const BugId& bug_id, int task_id,
+                             const Registers& registers) override {
+    const Task& task = get_task(task_id);
+    const FilterPlans& plans = get_plans(*task.space);
+    return has_active_functions(*plans.images, task_id, task.vfork_registers.value_or(registers),
+                                plans.critical_calls.at(bug_id));
+  }
+
   void end_skipped_writes() override {
     for (auto& [task_id, task] : tasks_) {
       // A task that is not asleep may still be inside the overflowing loop.
@@ -184,7 +196,7 @@ class Enforcer final : public ExecutionFilterEnforcer {
       task = {task.process_id, std::make_shared<AddressSpace>()};
       observe_module(event.task_id, task, "exe");
     } else if (event.kind == TaskEventKind::Seccomp) {
-      response = handle_syscall(event.task_id, task);
+      observe_syscall(event.task_id, task);
     } else if (event.kind == TaskEventKind::Signal) {
       response = handle_signal(event, task);
     }
@@ -325,18 +337,13 @@ class Enforcer final : public ExecutionFilterEnforcer {
     return version;
   }
 
-  EnforcerResponse handle_syscall(int task_id, Task& task) {
+  void observe_syscall(int task_id, Task& task) {
     const std::optional<Registers> registers = read_registers(task_id);
-    if (!registers) return {};
+    if (!registers) return;
     task.is_locking_memory =
         registers->orig_rax == SYS_mlockall && task.space->patches.get_runtime_address() != 0;
     if (registers->orig_rax == SYS_mmap && (registers->rdx & PROT_EXEC) != 0)
       observe_module(task_id, task, fmt::format("fd/{}", static_cast<int>(registers->r8)));
-    const std::optional<CallVerdict> verdict = classify_exec_call(
-        get_plans(*task.space), task_id, *registers, task.vfork_registers.value_or(*registers));
-    if (!verdict || !verdict->is_refused) return {.has_accepted_call = verdict.has_value()};
-    skip_syscall(task_id, *registers, -EPERM);
-    return {true, {{verdict->bug_id, HitAction::FailedCall, task.process_id, task_id}}};
   }
 
   EnforcerResponse handle_signal(const TaskEvent& event, Task& task) {

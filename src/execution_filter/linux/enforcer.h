@@ -19,7 +19,6 @@ struct EnforcerResponse {
   // nothing else with the event.
   bool is_consumed = false;
   std::optional<ExecutionFilterHit> hit;
-  bool has_accepted_call = false;  // A CriticalCall check has examined an execve and allows it.
 };
 
 // Keeps a set of execution filters applied to the traced processes of one service, live or replica,
@@ -57,6 +56,12 @@ class ExecutionFilterEnforcer {
   // Call it first for every event of the service's tasks. A new task's first stop must follow its
   // parent's NewTask event.
   [[nodiscard]] virtual EnforcerResponse handle_event(const TaskEvent& event) = 0;
+
+  // For ExecCheck: whether the bug's CriticalCall checks fit the task's process, and if so, whether
+  // its execve has their functions on its stack.
+  [[nodiscard]] virtual bool has_call_checks(const BugId& bug_id, int task_id) = 0;
+  [[nodiscard]] virtual bool is_in_proven_function(const BugId& bug_id, int task_id,
+                                                   const Registers& registers) = 0;
 
   // For EnforcementMode::Screening, between requests: no later write continues a skipped overflow.
   virtual void end_skipped_writes() = 0;

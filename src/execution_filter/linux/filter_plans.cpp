@@ -33,6 +33,10 @@ Result<> add_filter(const BugId& bug_id, const ExecutionFilter& filter, FilterPl
       std::ranges::count(filter.checks, CheckKind::CodeOverwrite, &ExecutionCheck::kind) != 0;
   bool has_writer = false;
   for (const ExecutionCheck& original : filter.checks) {
+    if (original.kind == CheckKind::CriticalCall && !original.location.is_known()) {
+      plans.critical_calls.try_emplace(bug_id);
+      continue;
+    }
     const std::vector<ExecutionCheck> copies = list_check_copies(*plans.images, filter, original);
     if (copies.empty())
       return make_error("{}{}", kMissingCodeFailure, to_string(original.location));
@@ -92,15 +96,11 @@ const FunctionPlan* FilterPlans::find_function(std::uint64_t function_id) const 
 
 FilterPlans plan_filters(const ExecutionFilterSet& filters, std::shared_ptr<BuildImages> images,
                          PlanOptions options, const FilterPlans& previous) {
-  FilterPlans plans{.images = std::move(images),
-                    .allowed_programs = filters.allowed_programs,
-                    .next_function_id = previous.next_function_id};
+  FilterPlans plans{.images = std::move(images), .next_function_id = previous.next_function_id};
   ChecksByFunction checks_by_function;
   for (const auto& [bug_id, filter] : filters.filters) {
     const Result<> added = add_filter(bug_id, filter, plans, checks_by_function);
     if (!added) plans.failures[bug_id] = added.error().message;
-    if (added && options.mode == EnforcementMode::Live)
-      plans.first_alert_unix_ms = std::max(plans.first_alert_unix_ms, filter.first_alert_unix_ms);
   }
   FunctionPlans known_plans = previous.functions;
   while (!plan_functions(checks_by_function, options, known_plans, plans)) {

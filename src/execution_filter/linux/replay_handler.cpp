@@ -24,7 +24,6 @@ StopAction ExecutionFilterHandler::handle_event(const TaskEvent& event) {
     return StopAction::Handled;
   }
   const EnforcerResponse response = enforcer_->handle_event(event);
-  has_accepted_call_ |= response.has_accepted_call;
   if (response.hit) {
     hit_ = response.hit;
     return StopAction::Finish;

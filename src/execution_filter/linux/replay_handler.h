@@ -21,7 +21,6 @@ class ExecutionFilterHandler : public StopHandler {
   [[nodiscard]] StopAction handle_event(const TaskEvent& event) override;
 
   [[nodiscard]] const std::optional<ExecutionFilterHit>& get_hit() const { return hit_; }
-  [[nodiscard]] bool has_accepted_call() const { return has_accepted_call_; }
   [[nodiscard]] const ExecutionFilterEnforcer& get_enforcer() const { return *enforcer_; }
 
  private:
@@ -32,7 +31,6 @@ class ExecutionFilterHandler : public StopHandler {
   std::unique_ptr<ExecutionFilterEnforcer> enforcer_ =
       ExecutionFilterEnforcer::create(EnforcementMode::Live);
   std::optional<ExecutionFilterHit> hit_;
-  bool has_accepted_call_ = false;
   bool is_thawing_ = true;  // Only the events of the frozen tasks have arrived.
 };
 

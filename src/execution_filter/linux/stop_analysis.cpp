@@ -3,9 +3,8 @@
 #include <algorithm>
 
 #include "execution_filter/linux/patching/runtime_state.h"
-#include "execution_filter/linux/policy/program_policy.h"
 #include "execution_filter/linux/policy/target_policy.h"
-#include "sandbox/linux/replay/call_analysis.h"
+#include "sandbox/linux/binary/stack_unwinder.h"
 
 namespace tocsin {
 namespace {
@@ -135,33 +134,20 @@ std::optional<RuntimeHit> answer_runtime_request(const FilterPlans& plans,
   return RuntimeHit{bug->second, failed_step != runtime::kVerifyFrame};
 }
 
-std::optional<CallVerdict> classify_exec_call(const FilterPlans& plans, int task_id,
-                                              const Registers& registers,
-                                              const Registers& caller_registers) {
-  const auto call =
-      plans.critical_calls.empty() ? std::nullopt : read_exec_call(task_id, registers);
-  if (!call) return std::nullopt;
-  const ModuleMap modules = plans.images->read_modules(task_id);
-  std::vector<CodeAddress> callers;
-  std::vector<CodeAddress> functions;
-  for (const StackFrame& frame :
-       list_live_frames(*plans.images, task_id, caller_registers, modules)) {
-    if (modules.is_runtime_library(frame.address)) continue;
-    callers.push_back(modules.to_code_address(frame.address));
-    functions.push_back(
-        find_function_start(*plans.images, modules.to_code_address(frame.address - 1)));
-  }
-  const auto is_on_stack = [&](const CodeAddress& function) {
-    return std::ranges::any_of(functions, [&](const CodeAddress& frame) {
-      return frame.offset == function.offset && plans.images->remove_alias(frame.module) ==
-                                                    plans.images->remove_alias(function.module);
+bool has_active_functions(BuildImages& images, int task_id, const Registers& registers,
+                          const std::vector<CodeAddress>& functions) {
+  if (functions.empty()) return true;
+  const ModuleMap modules = images.read_modules(task_id);
+  std::vector<CodeAddress> active_functions;
+  for (const StackFrame& frame : list_live_frames(images, task_id, registers, modules))
+    active_functions.push_back(
+        find_function_start(images, modules.to_code_address(frame.address - 1)));
+  return std::ranges::all_of(functions, [&](const CodeAddress& function) {
+    return std::ranges::any_of(active_functions, [&](const CodeAddress& frame) {
+      return frame.offset == function.offset &&
+             images.remove_alias(frame.module) == images.remove_alias(function.module);
     });
-  };
-  for (const auto& [bug_id, required_functions] : plans.critical_calls) {
-    if (!std::ranges::all_of(required_functions, is_on_stack)) continue;
-    return CallVerdict{bug_id, has_client_chosen_program(task_id, *call, callers, plans)};
-  }
-  return std::nullopt;
+  });
 }
 
 std::optional<BugId> classify_fault(const FilterPlans& plans, const PatchedProcess& process,

@@ -6,16 +6,13 @@
 namespace tocsin {
 
 ExecutionFilterEnforcer::ExecutionFilterEnforcer(Debugger& debugger, EnforcementMode mode,
-                                                 std::vector<Bytes> configuration_texts,
                                                  HitHandler on_hit)
     : process_(debugger.get_process()),
       breakpoints_(debugger.get_breakpoints()),
       mode_(mode),
-      configuration_texts_(std::move(configuration_texts)),
       on_hit_(std::move(on_hit)) {}
 
 void ExecutionFilterEnforcer::set_filters(ExecutionFilterSet filters) {
-  filters_.allowed_programs = std::move(filters.allowed_programs);
   // The process is running. Unchanged filters keep their breakpoints, and the others lose theirs
   // only once the new ones are in place.
   auto obsolete_filters = std::exchange(filters_.filters, {});
@@ -84,24 +81,20 @@ void ExecutionFilterEnforcer::check_transfer(const BugId& bug_id, StoppedThread&
   report_hit(bug_id, thread, can_skip);
 }
 
-bool ExecutionFilterEnforcer::check_exec(const ObservedExec& call, const StoppedThread& thread) {
+std::optional<CallAssessment> ExecutionFilterEnforcer::assess_exec(
+    const ObservedExec& call, bool extends_cleared_call) const {
   const auto is_on_stack = [&](const ExecutionCheck& check) {
     return check.kind == CheckKind::CriticalCall &&
            std::ranges::any_of(call.call_stack, [&](const CallFrame& frame) {
              return check.location == CodeAddress{frame.address.module, frame.function_begin};
            });
   };
-  for (const auto& [bug_id, filter] : filters_.filters) {
-    if (filter.checks.empty() || failures_.contains(bug_id) ||
-        !std::ranges::all_of(filter.checks, is_on_stack))
-      continue;
-    if (!has_client_chosen_program(process_, call, configuration_texts_, filters_.allowed_programs))
-      return true;
-    on_hit_(
-        {bug_id, HitAction::FailedCall, process_.get_process_id(), static_cast<int>(thread.id)});
-    return false;
-  }
-  return true;
+  return assess_call(
+      list_call_filters(filters_), {call.path, call.arguments}, extends_cleared_call,
+      [&](const BugId& bug_id) { return !failures_.contains(bug_id); },
+      [&](const BugId& bug_id) {
+        return std::ranges::all_of(filters_.filters.at(bug_id).checks, is_on_stack);
+      });
 }
 
 void ExecutionFilterEnforcer::report_hit(const BugId& bug_id, StoppedThread& thread,

@@ -6,15 +6,13 @@
 
 namespace tocsin {
 
-// Applies the Frame, Transfer and CriticalCall checks to one process, as breakpoints. Every
+// Applies the Frame and Transfer checks to one process, as breakpoints. Every
 // function needs the debugger's lock. The enforcer lasts as long as the process.
 class ExecutionFilterEnforcer final : public ReplicaExtension {
  public:
   using HitHandler = std::function<void(const ExecutionFilterHit&)>;
 
-  // configuration_texts is the result of read_configuration_texts.
-  ExecutionFilterEnforcer(Debugger& debugger, EnforcementMode mode,
-                          std::vector<Bytes> configuration_texts, HitHandler on_hit);
+  ExecutionFilterEnforcer(Debugger& debugger, EnforcementMode mode, HitHandler on_hit);
 
   // The checks in a module that is not loaded take effect when it is.
   void set_filters(ExecutionFilterSet filters);
@@ -22,7 +20,9 @@ class ExecutionFilterEnforcer final : public ReplicaExtension {
   [[nodiscard]] const std::map<BugId, std::string>& get_failures() const { return failures_; }
 
   void handle_module(const LoadedModule& module) override;
-  bool check_exec(const ObservedExec& call, const StoppedThread& thread) override;
+  // As assess_call.
+  [[nodiscard]] std::optional<CallAssessment> assess_exec(const ObservedExec& call,
+                                                          bool extends_cleared_call) const;
 
  private:
   [[nodiscard]] Result<> apply_check(const BugId& bug_id, const ExecutionCheck& check,
@@ -35,7 +35,6 @@ class ExecutionFilterEnforcer final : public ReplicaExtension {
   TargetProcess& process_;
   Breakpoints& breakpoints_;
   EnforcementMode mode_;
-  std::vector<Bytes> configuration_texts_;
   HitHandler on_hit_;
   ExecutionFilterSet filters_;
   std::map<BugId, std::string> failures_;

@@ -14,9 +14,4 @@ namespace tocsin {
 // The address follows a call, or is in generated code.
 [[nodiscard]] bool is_valid_return_address(const TargetProcess& process, std::uint64_t address);
 
-// Applies execution_filter/program_origin.h to the constants of the calling modules.
-[[nodiscard]] bool has_client_chosen_program(const TargetProcess& process, const ObservedExec& call,
-                                             const std::vector<Bytes>& configuration_texts,
-                                             const std::vector<std::string>& allowed_programs);
-
 }  // namespace tocsin

@@ -27,6 +27,7 @@ class AttachedFilters {
   void release() { set_filters({update_ ? update_->update_id : 0}); }
   // Until the first call, the checks are planned from each process's own files.
   void set_build(const ReplicaSpec& build);
+  [[nodiscard]] ExecCheck& get_exec_check() { return tracer_.get_filters().get_exec_check(); }
   void handle_event(const ProcessEvent& event);
 
   // Call process_events after any other call, and when the descriptor is readable or the timeout

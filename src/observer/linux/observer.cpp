@@ -104,6 +104,8 @@ class Observer {
       schedule_scan();
     } else if (auto* update = std::get_if<FilterUpdate>(&request); update && !is_detached_) {
       filters_->set_filters(std::move(*update));
+    } else if (const auto* decision = std::get_if<ExecDecision>(&request)) {
+      filters_->get_exec_check().apply_decision(*decision);
     } else if (std::holds_alternative<SupervisorRefusal>(request)) {
       is_detached_ = true;
       filters_->release();
@@ -228,6 +230,7 @@ class Observer {
 
   void report_stop(const std::string& reason) {
     server_.reset();
+    filters_->get_exec_check().expect_start();
     build_flag_.clear();
     if (std::exchange(state_, reason) != State(reason)) agent_.report_stop(reason);
   }

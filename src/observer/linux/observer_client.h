@@ -28,6 +28,7 @@ class ObserverClient final : public ServiceObserver, public ExecutionFilterInsta
   void update_replica_settings(const ReplicaSettings& settings) override;
   void set_execution_filters(const ExecutionFilterSet& filters) override;
   void add_execution_filter(const BugId& bug_id, const ExecutionFilter& filter) override;
+  void send_exec_decision(const ExecDecision& decision) override { send_request(decision); }
   [[nodiscard]] const std::map<BugId, std::string>* get_filter_failures() const override {
     return filter_report_ ? &filter_report_->failures : nullptr;
   }

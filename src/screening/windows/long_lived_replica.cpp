@@ -24,7 +24,7 @@ LongLivedReplica::LongLivedReplica(std::unique_ptr<Replica> replica,
     : ReplicaRound(settings), limits_(settings.limits), replica_(std::move(replica)) {
   replica_->add_extension([&](Debugger& debugger) {
     auto enforcer = std::make_shared<ExecutionFilterEnforcer>(
-        debugger, EnforcementMode::Screening, read_configuration_texts(replica_->get_spec()),
+        debugger, EnforcementMode::Screening,
         [this](const ExecutionFilterHit& hit) { hits_.push_back(hit); });
     enforcer->set_filters(settings.filters);
     return enforcer;

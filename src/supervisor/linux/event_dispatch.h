@@ -21,6 +21,7 @@ inline void dispatch_event(const std::shared_ptr<const LiveServiceHandlers>& sha
     call_handler(stop->is_partial ? handlers->on_partial_stop : handlers->on_stopped,
                  &stop->reason);
   call_handler(handlers->on_filter_hit, std::get_if<ExecutionFilterHit>(&event));
+  call_handler(handlers->on_exec_query, std::get_if<ExecQuery>(&event));
   if (handlers->on_filter_report && std::holds_alternative<FilterReport>(event))
     handlers->on_filter_report();
 }

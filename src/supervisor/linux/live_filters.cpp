@@ -16,11 +16,13 @@ constexpr Duration kProgressInterval = std::chrono::milliseconds(10);
 
 void LiveFilters::set_filters(const FilterUpdate& update) {
   update_ = update;
+  exec_check_.set_filters(update.filters);
   apply_filters();
 }
 
 void LiveFilters::set_build(const ReplicaSpec& build) {
   build_ = std::make_shared<BuildImages>(build);
+  exec_check_.set_build(build);
   apply_filters();
   if (!has_had_filters_) warm_up_planning(build_, build.program);
 }
@@ -54,7 +56,7 @@ std::optional<TaskEvent> LiveFilters::take_deferred_event() {
   const auto entry = std::ranges::find_if(deferred_events_, [&](const auto& deferred) {
     return task_ids_.contains(deferred.first.task_id) || get_current_time() >= deferred.second;
   });
-  if (entry == deferred_events_.end()) return std::nullopt;
+  if (entry == deferred_events_.end()) return exec_check_.take_released_event();
   const TaskEvent event = entry->first;
   deferred_events_.erase(entry);
   return event;
@@ -62,13 +64,16 @@ std::optional<TaskEvent> LiveFilters::take_deferred_event() {
 
 Duration LiveFilters::get_poll_timeout() const {
   const bool is_waiting = !deferred_events_.empty() || last_report_.update_id != update_.update_id;
-  return is_waiting ? kProgressInterval : Duration::max();
+  return std::min(is_waiting ? kProgressInterval : Duration::max(), exec_check_.get_poll_timeout());
 }
 
 bool LiveFilters::handle_event(const TaskEvent& event) {
   std::erase_if(deferred_events_,
                 [&](const auto& deferred) { return deferred.first.task_id == event.task_id; });
-  const auto [is_consumed, hit, has_accepted_call] = enforcer_->handle_event(event);
+  const ExecCheck::Outcome outcome = exec_check_.handle_event(event);
+  if (outcome == ExecCheck::Outcome::Refused) resume_task(event.task_id);
+  if (outcome != ExecCheck::Outcome::Unaffected) return true;
+  const auto [is_consumed, hit] = enforcer_->handle_event(event);
   if (hit && hit->action == HitAction::EndedProcess) ended_process_ids_.insert(hit->process_id);
   if (hit) report_event_(*hit);
   if (is_consumed) resume_task(event.task_id);

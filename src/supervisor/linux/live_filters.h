@@ -4,6 +4,7 @@
 #include <set>
 
 #include "execution_filter/linux/enforcer.h"
+#include "execution_filter/linux/policy/exec_check.h"
 #include "supervisor/linux/protocol.h"
 
 namespace tocsin {
@@ -23,6 +24,7 @@ class LiveFilters {
   }
   [[nodiscard]] ExecutionFilterEnforcer& get_enforcer() { return *enforcer_; }
   void set_filters(const FilterUpdate& update);
+  [[nodiscard]] ExecCheck& get_exec_check() { return exec_check_; }
   void set_build(const ReplicaSpec& build);
   [[nodiscard]] bool is_waiting_for_build() const {
     return !build_ && !update_.filters.filters.empty();
@@ -33,11 +35,12 @@ class LiveFilters {
   // A child's checks depend on its parent's, so its first stop waits for the parent's event.
   // Returns true if `event` now waits.
   [[nodiscard]] bool defer_event(const TaskEvent& event);
-  // Returns a waiting event whose task has been announced, or whose parent was killed before that.
+  // Returns a waiting event whose task has been announced, or whose parent was killed before that,
+  // or that of an execve whose review has ended.
   [[nodiscard]] std::optional<TaskEvent> take_deferred_event();
   [[nodiscard]] Duration get_poll_timeout() const;
 
-  // Returns true if the stop belonged to a check, and the task has been resumed.
+  // Returns true if the stop belonged to a check, which has resumed or paused the task.
   bool handle_event(const TaskEvent& event);
   // Forgets a process that has ended. Returns true if a hit ended it.
   bool remove_process(int process_id) { return ended_process_ids_.erase(process_id) != 0; }
@@ -49,6 +52,7 @@ class LiveFilters {
   EventSink report_event_;
   std::unique_ptr<ExecutionFilterEnforcer> enforcer_ =
       ExecutionFilterEnforcer::create(EnforcementMode::Live);
+  ExecCheck exec_check_{*enforcer_, report_event_, report_event_};
   FilterUpdate update_;
   FilterReport last_report_;
   std::shared_ptr<BuildImages> build_;

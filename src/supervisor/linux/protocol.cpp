@@ -120,6 +120,15 @@ struct EventEncoder {
                                                         exec.call.arguments.end());
   }
 
+  void operator()(const ExecQuery& query) {
+    wire::ExecQuery& encoded = *message.mutable_exec_query();
+    encoded.set_query_id(query.query_id);
+    encoded.set_risk(static_cast<std::uint32_t>(query.risk));
+    encoded.mutable_call()->set_path(query.call.path);
+    encoded.mutable_call()->mutable_arguments()->Assign(query.call.arguments.begin(),
+                                                        query.call.arguments.end());
+  }
+
   void operator()(const ServiceStop& stop) {
     message.set_stop_reason(stop.reason);
     message.set_is_partial_stop(stop.is_partial);
@@ -215,6 +224,9 @@ Result<> send_agent_request(int socket, const AgentRequest& request) {
     message.mutable_filter_update()->set_update_id(update->update_id);
     message.mutable_filter_update()->set_filters(encode_execution_filter_set(update->filters));
     message.mutable_filter_update()->set_keeps_other_filters(update->keeps_other_filters);
+  } else if (const auto* decision = std::get_if<ExecDecision>(&request)) {
+    message.mutable_exec_decision()->set_query_id(decision->query_id);
+    message.mutable_exec_decision()->set_verdict(static_cast<std::uint32_t>(decision->verdict));
   } else {
     message.set_restart(std::get<RestartRequest>(request).is_forced);
   }
@@ -236,6 +248,11 @@ Result<AgentRequest> receive_agent_request(int socket) {
                             decode_execution_filter_set(message.filter_update().filters()));
     return FilterUpdate{message.filter_update().update_id(), std::move(filters),
                         message.filter_update().keeps_other_filters()};
+  }
+  if (const wire::ExecDecision& decision = message.exec_decision();
+      message.has_exec_decision() &&
+      decision.verdict() <= static_cast<std::uint32_t>(ExecVerdict::AllowVariants)) {
+    return ExecDecision{decision.query_id(), static_cast<ExecVerdict>(decision.verdict())};
   }
   return make_error("the agent's message has no known body");
 }
@@ -266,6 +283,13 @@ Result<ServiceEvent> decode_service_event(DescriptorMessage received) {
     const bool has_ended = message.filter_hit().has_ended_process();
     return ExecutionFilterHit{bug_id, has_ended ? HitAction::EndedProcess : HitAction::FailedCall,
                               message.process_id()};
+  }
+  if (const wire::ExecQuery& query = message.exec_query();
+      message.has_exec_query() && query.risk() <= static_cast<std::uint32_t>(CallRisk::High)) {
+    const auto& arguments = query.call().arguments();
+    return ExecQuery{query.query_id(),
+                     {query.call().path(), {arguments.begin(), arguments.end()}},
+                     static_cast<CallRisk>(query.risk())};
   }
   if (!message.has_exec()) return make_error("the supervisor's message has no known body");
   const auto& arguments = message.exec().arguments();

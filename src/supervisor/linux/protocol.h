@@ -25,7 +25,7 @@ struct FilterUpdate {
   bool keeps_other_filters = false;  // Those of the bugs that `filters` lacks.
 };
 using AgentRequest =
-    std::variant<SupervisorSettings, SupervisorRefusal, RestartRequest, FilterUpdate>;
+    std::variant<SupervisorSettings, SupervisorRefusal, RestartRequest, FilterUpdate, ExecDecision>;
 
 struct ServiceStop {
   std::string reason;
@@ -37,7 +37,7 @@ struct FilterReport {
   std::map<BugId, std::string> failures;
 };
 using ServiceEvent = std::variant<RunningService, ServiceCrash, ServiceExec, ServiceStop,
-                                  FilterReport, ExecutionFilterHit>;
+                                  FilterReport, ExecutionFilterHit, ExecQuery>;
 
 [[nodiscard]] inline bool is_state_event(const ServiceEvent& event) {
   return std::holds_alternative<RunningService>(event) ||

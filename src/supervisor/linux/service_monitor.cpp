@@ -97,6 +97,12 @@ class Client final : public ServiceMonitor {
       send_filter_update();
   }
 
+  void send_exec_decision(const ExecDecision& decision) override {
+    for (const auto& client : released_clients_) client->send_exec_decision(decision);
+    // A supervisor of an earlier version asks nothing, and would take this for a broken channel.
+    if (has_received_query_) std::ignore = send_agent_request(channel_.native_handle(), decision);
+  }
+
   [[nodiscard]] const std::map<BugId, std::string>* get_filter_failures() const override {
     if (!filter_report_) return nullptr;
     if (released_clients_.empty()) return &filter_report_->failures;
@@ -179,7 +185,8 @@ class Client final : public ServiceMonitor {
                             report_filter_change();
                           },
                       .on_filter_hit = handlers_->on_filter_hit,
-                      .on_filter_report = report_filter_change};
+                      .on_filter_report = report_filter_change,
+                      .on_exec_query = handlers_->on_exec_query};
     *entry = std::make_unique<Client>(io_context_, settings_, std::move(handlers));
     (*entry)->has_successor_ = true;
     (*entry)->filter_update_ = filter_update_;
@@ -309,6 +316,7 @@ class Client final : public ServiceMonitor {
     }
     Result<ServiceEvent> event = receive_service_event(channel_.native_handle());
     if (!event) return handle_loss(event.error());
+    has_received_query_ |= std::holds_alternative<ExecQuery>(*event);
     if (const auto* stop = std::get_if<ServiceStop>(&*event)) stop_reason_ = stop->reason + "; ";
     if (auto* service = std::get_if<RunningService>(&*event)) {
       stop_reason_.clear();
@@ -334,7 +342,7 @@ class Client final : public ServiceMonitor {
     release_supervisor();
     has_forced_restart_ = false;
     accepts_filter_updates_.reset();
-    has_sent_filters_ = false;
+    has_sent_filters_ = has_received_query_ = false;
     filter_report_.reset();
     if (!settings_.command.empty()) call_after_delay(&Client::respawn_supervisor);
     dispatch_event(ServiceStop{std::exchange(stop_reason_, "") +
@@ -362,6 +370,7 @@ class Client final : public ServiceMonitor {
   std::optional<FilterReport> filter_report_;   // Of filter_update_, from the connected supervisor.
   std::optional<bool> accepts_filter_updates_;  // Known once that supervisor has reported a start.
   bool has_sent_filters_ = false;               // All of filter_update_, to that supervisor.
+  bool has_received_query_ = false;             // From that supervisor.
   std::unique_ptr<SpawnedSupervisor> process_;
   std::optional<std::uint32_t> service_user_id_;
   int proxy_id_ = 0;         // A supervisor that has outlived its proxy yields to the next one.

@@ -63,6 +63,9 @@ class ServiceRun {
   [[nodiscard]] Duration get_poll_timeout() const;
   void apply_settings(const ReplicaSettings& settings);
   void set_filters(const FilterUpdate& update) { filters_.set_filters(update); }
+  void apply_decision(const ExecDecision& decision) {
+    filters_.get_exec_check().apply_decision(decision);
+  }
   // For a service that was launched with translates_packet_info.
   void translate_packet_info() { packet_info_.emplace(port_); }
   // Call it before process_events. `address` must outlive this object.

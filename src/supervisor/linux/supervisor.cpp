@@ -440,6 +440,10 @@ class Supervisor {
     stop_service();
   }
 
+  void handle_request(const ExecDecision& decision) {
+    if (run_) run_->apply_decision(decision);
+  }
+
   void handle_request(FilterUpdate& update) {
     if (update.keeps_other_filters) update.filters.filters.merge(filter_update_.filters.filters);
     filter_update_ = std::move(update);

@@ -30,7 +30,8 @@ class DebuggingMonitor final : public ServiceMonitor {
       : io_context_(io_context),
         settings_(std::move(settings)),
         handlers_(std::move(handlers)),
-        timer_(io_context) {
+        timer_(io_context),
+        exec_timer_(io_context) {
     start_timer(Duration::zero(), &DebuggingMonitor::start_first_run);
   }
   ~DebuggingMonitor() override { end_run(settings_.stop_timeout); }
@@ -61,6 +62,11 @@ class DebuggingMonitor final : public ServiceMonitor {
     if (run_) run_->set_filters(filters);
     failures_ = run_ ? run_->get_filter_failures() : std::map<BugId, std::string>();
     link_->post_call([this] { call_if_set(handlers_.on_filter_report); });
+  }
+
+  void send_exec_decision(const ExecDecision& decision) override {
+    if (run_) run_->apply_decision(decision);
+    resume_released_threads();
   }
 
   [[nodiscard]] const std::map<BugId, std::string>* get_filter_failures() const override {
@@ -158,11 +164,26 @@ class DebuggingMonitor final : public ServiceMonitor {
   void handle_event(const ExecutionFilterHit& hit) const {
     call_if_set(handlers_.on_filter_hit, hit);
   }
+  void handle_event(const ExecQuery& query) {
+    resume_released_threads();
+    call_if_set(handlers_.on_exec_query, query);
+  }
   void handle_event(const ServiceEnd& end) {
     end_run(Duration::zero());
     start_timer(retry_delay_, &DebuggingMonitor::start_run);
     retry_delay_ = std::clamp(2 * retry_delay_, kMinRetryDelay, kMaxRetryDelay);
     call_if_set(handlers_.on_stopped, end.reason);
+  }
+
+  void resume_released_threads() {
+    if (!run_) return;
+    // A call that shares an open query pauses without an event.
+    const TimePoint release_time = run_->resume_released_threads();
+    if (release_time == TimePoint::max()) return;
+    exec_timer_.expires_after(std::min(release_time - get_current_time(), ExecGate::kRunTimeout));
+    exec_timer_.async_wait([this, link = link_](std::error_code error) {
+      if (!error && link->is_open()) resume_released_threads();
+    });
   }
 
   void start_timer(Duration delay, void (DebuggingMonitor::*handler)()) {
@@ -176,6 +197,7 @@ class DebuggingMonitor final : public ServiceMonitor {
   SupervisorSettings settings_;
   Handlers handlers_;
   asio::steady_timer timer_;
+  asio::steady_timer exec_timer_;
   ExecutionFilterSet filters_;
   std::map<BugId, std::string> failures_;
   std::shared_ptr<EventLink> link_ = std::make_shared<EventLink>(*this);

@@ -4,6 +4,7 @@
 
 #include "platform/clock.h"
 #include "platform/private_files.h"
+#include "platform/random.h"
 #include "platform/service_program.h"
 #include "platform/windows/io/open_file.h"
 #include "platform/windows/security/access_control.h"
@@ -56,12 +57,13 @@ ServiceRun::ServiceRun(const SupervisorSettings& settings, ReplicaSpec spec,
              [this] {
                if (is_ready_) on_event_(BuildChange{});
              }),
-      enforcer_(debugger_, EnforcementMode::Live, read_configuration_texts(spec_),
+      enforcer_(debugger_, EnforcementMode::Live,
                 [this](const ExecutionFilterHit& hit) {
                   is_ending_ |= hit.action == HitAction::EndedProcess;
                   on_event_(hit);
-                }) {
-  enforcer_.set_filters(filters);
+                }),
+      exec_gate_(generate_random_uint64(), on_event_) {
+  set_filters(filters);
   const LaunchOptions options{
       .arguments =
           substitute_port(spec_.arguments, spec_.fixed_port != 0 ? spec_.fixed_port : private_port),
@@ -116,6 +118,27 @@ void ServiceRun::update_replica_settings(const SupervisorSettings& settings) {
 void ServiceRun::set_filters(const ExecutionFilterSet& filters) {
   const auto lock = debugger_.lock_state();
   enforcer_.set_filters(filters);
+  exec_gate_.set_allowed_programs(filters.allowed_programs);
+  if (std::exchange(call_filters_, list_call_filters(filters)) != call_filters_)
+    exec_gate_.clear_allowlist();
+}
+
+void ServiceRun::apply_decision(const ExecDecision& decision) {
+  const auto lock = debugger_.lock_state();
+  exec_gate_.apply_decision(decision, get_current_time());
+}
+
+TimePoint ServiceRun::resume_released_threads() {
+  const auto lock = debugger_.lock_state();
+  const auto& threads = debugger_.get_process().get_threads();
+  while (const std::optional<int> thread_id = exec_gate_.take_released_task(get_current_time())) {
+    if (const auto thread = threads.find(*thread_id); thread != threads.end()) {
+      ResumeThread(thread->second.handle);
+    } else {
+      exec_gate_.remove_task(*thread_id);
+    }
+  }
+  return exec_gate_.get_next_release_time();
 }
 
 std::map<BugId, std::string> ServiceRun::get_filter_failures() {
@@ -179,11 +202,21 @@ void ServiceRun::handle_exit(const std::string& reason) {
   on_event_(ServiceEnd{reason});
 }
 
-bool ServiceRun::handle_exec(const ObservedExec& call, const StoppedThread& thread) {
-  if (!enforcer_.check_exec(call, thread)) return false;
-  if (is_ready_)
-    on_event_(ServiceExec{get_current_time(), debugger_.get_process().get_process_id(), call});
-  return true;
+bool ServiceRun::handle_exec(const ObservedExec& call, StoppedThread& thread) {
+  if (!is_ready_) return true;
+  const int process_id = debugger_.get_process().get_process_id();
+  const auto thread_id = static_cast<int>(thread.id);
+  const ExecCall checked_call{call.path, call.arguments};
+  const std::optional<CallAssessment> assessment =
+      enforcer_.assess_exec(call, exec_gate_.get_allowlist().extends_cleared_call(checked_call));
+  const ExecAction action = assessment ? exec_gate_.admit_call(thread_id, checked_call,
+                                                               assessment->risk, get_current_time())
+                                       : ExecAction::Run;
+  if (action == ExecAction::Pause) debugger_.get_breakpoints().suspend_before_hit(thread);
+  if (action == ExecAction::Run) on_event_(ServiceExec{get_current_time(), process_id, call});
+  if (action == ExecAction::Fail)
+    on_event_(ExecutionFilterHit{assessment->bug_id, HitAction::FailedCall, process_id, thread_id});
+  return action != ExecAction::Fail;
 }
 
 }  // namespace tocsin

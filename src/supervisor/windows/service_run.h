@@ -2,6 +2,7 @@
 
 #include <variant>
 
+#include "call_policy/exec_gate.h"
 #include "execution_filter/windows/enforcer.h"
 #include "supervisor/events.h"
 #include "supervisor/settings.h"
@@ -14,7 +15,7 @@ struct ServiceEnd {
   std::string reason;
 };
 using ServiceEvent =
-    std::variant<BuildChange, ServiceCrash, ServiceExec, ExecutionFilterHit, ServiceEnd>;
+    std::variant<BuildChange, ServiceCrash, ServiceExec, ExecutionFilterHit, ExecQuery, ServiceEnd>;
 
 // Describes `settings.command` without its code files.
 [[nodiscard]] Result<ReplicaSpec> describe_command(const SupervisorSettings& settings);
@@ -34,6 +35,9 @@ class ServiceRun final : private Debugger::Observer {
   void update_replica_settings(const SupervisorSettings& settings);
   void set_filters(const ExecutionFilterSet& filters);
   [[nodiscard]] std::map<BugId, std::string> get_filter_failures();
+  void apply_decision(const ExecDecision& decision);
+  // Resumes the threads whose paused calls are decided or overdue. Returns when to call it again.
+  [[nodiscard]] TimePoint resume_released_threads();
 
   // Sends Ctrl-Break, and waits up to `timeout` for the service to exit.
   void request_stop(Duration timeout);
@@ -47,7 +51,7 @@ class ServiceRun final : private Debugger::Observer {
   void handle_fault(const StoppedThread& thread, const EXCEPTION_RECORD& exception,
                     bool is_first_chance) override;
   void handle_exit(const std::string& reason) override;
-  bool handle_exec(const ObservedExec& call, const StoppedThread& thread);
+  bool handle_exec(const ObservedExec& call, StoppedThread& thread);
 
   ReplicaSpec spec_;
   std::function<void(ServiceEvent)> on_event_;
@@ -56,6 +60,8 @@ class ServiceRun final : private Debugger::Observer {
   ServiceHooks hooks_;
   IdleScanner scanner_{debugger_.get_process()};
   ExecutionFilterEnforcer enforcer_;
+  ExecGate exec_gate_;
+  CallFilters call_filters_;
   std::set<std::string> loaded_paths_;
   std::optional<ServiceCrash> handled_fault_;  // It counts as a crash if the service then exits.
   bool is_ready_ = false;

@@ -54,7 +54,7 @@ Result<ExecutionFilter> ReplicaBackend::derive_execution_filter(const Violation&
   TOCSIN_ASSIGN_OR_RETURN(replica, acquire_replica());
   replica->add_extension([&](Debugger& debugger) {
     auto enforcer = std::make_shared<ExecutionFilterEnforcer>(
-        debugger, EnforcementMode::Live, read_configuration_texts(replicas_.get_spec()),
+        debugger, EnforcementMode::Live,
         [&](const ExecutionFilterHit& /*hit*/) { has_hit = true; });
     if (const auto checks = select_checks(violation, images_)) {
       filter.checks = *checks;
@@ -66,6 +66,9 @@ Result<ExecutionFilter> ReplicaBackend::derive_execution_filter(const Violation&
     return enforcer;
   });
   if (filter.limitation.empty()) {
+    // Such a check changes no code, and replays rather than constants decide its calls.
+    filter.covers_bug = has_call_check(filter);
+    if (filter.covers_bug) return filter;
     TOCSIN_ASSIGN_OR_RETURN(outcome,
                             run_replay(*replica, script, get_settings().limits.replay_cpu_limit));
     if (outcome.end == ReplayEnd::Timeout)

@@ -350,7 +350,9 @@ TEST_F(AttachedFiltersTest, reports_a_process_that_has_another_tracer_until_that
 }
 
 TEST_F(AttachedFiltersTest, fails_an_execve_only_if_the_client_adds_a_shell_command) {
-  ASSERT_THAT(set_checks({make_check(CriticalCall, program_, "run_shell")}), IsEmpty());
+  ASSERT_THAT(set_checks({make_check(CriticalCall, program_, "run_shell")},
+                         {{"sh", "true"}, {"sh", "true", "cat"}}),
+              IsEmpty());
   const Path marker = directory_.get_path() / "marker";
   for (int count = 0; count < 2; ++count) {
     EXPECT_EQ(run_command("run_pipeline", "plain"), 0);

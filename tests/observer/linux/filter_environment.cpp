@@ -49,9 +49,12 @@ void FilterEnvironment::start_observer(bool has_build) {
 void FilterEnvironment::run_observer(int channel, bool has_build) const {
   set_parent_death_signal();
   close_other_descriptors({channel});
+  std::vector<ExecQuery> queries;
   const auto filters = require_value(AttachedFilters::create(
-      {pin_directory_, kServiceId, cgroup_directory_},
-      [channel](const ServiceEvent& event) { require_value(send_service_event(channel, event)); }));
+      {pin_directory_, kServiceId, cgroup_directory_}, [&](const ServiceEvent& event) {
+        if (const auto* query = std::get_if<ExecQuery>(&event)) return queries.push_back(*query);
+        require_value(send_service_event(channel, event));
+      }));
   const auto ring =
       require_value(EventRing::create(pin_directory_, kServiceId, [&](const ProcessEvent& event) {
         filters->handle_event(event);
@@ -68,6 +71,12 @@ void FilterEnvironment::run_observer(int channel, bool has_build) const {
       filters->set_filters(std::get<FilterUpdate>(require_value(receive_agent_request(channel))));
     ring->consume_events();
     filters->process_events();
+    // No replay explains a call here, so each is decided by its risk.
+    for (const ExecQuery& query : std::exchange(queries, {})) {
+      filters->get_exec_check().apply_decision({query.query_id, query.risk == CallRisk::High
+                                                                    ? ExecVerdict::Refuse
+                                                                    : ExecVerdict::AllowCall});
+    }
   }
 }
 
@@ -90,9 +99,10 @@ ExecutionCheck FilterEnvironment::make_check(CheckKind kind, const Path& module,
 }
 
 std::map<BugId, std::string> FilterEnvironment::set_checks(
-    const std::vector<ExecutionCheck>& checks) {
+    const std::vector<ExecutionCheck>& checks, const CallProfile& call_profile) {
   FilterUpdate update{++update_id_};
-  if (!checks.empty()) update.filters.filters[BugId()] = {checks};
+  if (!checks.empty())
+    update.filters.filters[BugId()] = {.checks = checks, .call_profile = call_profile};
   require_value(send_agent_request(channel_.get(), update));
   while (true) {
     const FilterReport report = wait_for_report();

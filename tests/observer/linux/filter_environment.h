@@ -26,7 +26,8 @@ class FilterEnvironment : public HookEnvironment {
   [[nodiscard]] static ExecutionCheck make_check(CheckKind kind, const Path& module,
                                                  std::string_view function);
   // Returns the failures of the update's report. The filter's bug ID is all zero.
-  std::map<BugId, std::string> set_checks(const std::vector<ExecutionCheck>& checks);
+  std::map<BugId, std::string> set_checks(const std::vector<ExecutionCheck>& checks,
+                                          const CallProfile& call_profile = {});
   [[nodiscard]] HitAction wait_for_hit();
   [[nodiscard]] FilterReport wait_for_report();
 

@@ -112,17 +112,6 @@ bool ModuleImage::is_loaded_at(int task_id, std::uint64_t module_base) const {
   return read_task_memory(task_id, module_base, header.size()) == header;
 }
 
-std::map<std::uint64_t, ByteView> ModuleImage::list_constant_sections() const {
-  std::map<std::uint64_t, ByteView> sections;
-  for (const std::string_view name : {".rodata", ".data"}) {
-    if (const auto section = frames_.get_file().find_section(name)) {
-      sections[section->sh_addr - frames_.get_link_address()] =
-          frames_.get_file().get_section_content(name);
-    }
-  }
-  return sections;
-}
-
 runtime::FrameRule ModuleImage::find_frame_rule(std::uint64_t offset) const {
   const FrameTable::Rules rules = frames_.find_rules(offset);
   Dwarf_Op* operations = nullptr;
@@ -279,33 +268,9 @@ bool ModuleImage::is_address_taken(std::uint64_t offset) const {
                          !list_code_references(offset).empty();
 }
 
-std::vector<std::uint64_t> ModuleImage::list_initializers() const {
-  const ElfFile& file = frames_.get_file();
-  std::vector<std::uint64_t> functions = read_table<std::uint64_t>(file, ".init_array");
-  const std::uint64_t begin = file.find_section(".init_array").value_or(GElf_Shdr{}).sh_addr;
-  for (const Elf64_Rela& relocation : read_table<Elf64_Rela>(file, ".rela.dyn")) {
-    const std::uint64_t index = (relocation.r_offset - begin) / sizeof(std::uint64_t);
-    if (index < functions.size()) functions[index] = relocation.r_addend;
-  }
-  for (std::uint64_t& function : functions) function -= frames_.get_link_address();
-  return functions;
-}
-
-BuildImages::BuildImages(const ReplicaSpec& build)
-    : texts_(build.arguments),
-      unlisted_paths_(build.unlisted_files.begin(), build.unlisted_files.end()) {
-  texts_.push_back(build.program);
-  for (const std::string& variable : build.environment) {
-    // Whatever starts the service sets these two.
-    if (!variable.starts_with("SHELL=") && !variable.starts_with("_=")) texts_.push_back(variable);
-  }
+BuildImages::BuildImages(const ReplicaSpec& build) {
   for (const auto& [path, file] : build.files) {
     if (file.descriptor) add_module(path, file.descriptor);
-    if (file.role == FileRole::Seed && !file.content.starts_with(ELFMAG))
-      seed_texts_.push_back(file.content);
-    if (file.role != FileRole::Configuration) continue;
-    texts_.push_back(path);
-    if (!file.content.starts_with(ELFMAG)) texts_.push_back(file.content);
   }
 }
 

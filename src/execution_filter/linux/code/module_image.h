@@ -26,8 +26,6 @@ class ModuleImage {
   [[nodiscard]] ByteView get_code(std::uint64_t offset, std::uint64_t length) const;
   // After an upgrade, a process may have another file of the same name.
   [[nodiscard]] bool is_loaded_at(int task_id, std::uint64_t module_base) const;
-  // The sections that hold string literals and initialised arrays, by offset.
-  [[nodiscard]] std::map<std::uint64_t, ByteView> list_constant_sections() const;
 
   [[nodiscard]] runtime::FrameRule find_frame_rule(std::uint64_t offset) const;
   // Returns the symbol whose address the loader stores at `offset`, or an empty string.
@@ -45,8 +43,6 @@ class ModuleImage {
       FrameTable::FunctionRange targets) const;
   // Returns the offset of each immediate operand that starts with `bytes`. It scans all code.
   [[nodiscard]] std::vector<std::uint64_t> list_immediates(ByteView bytes) const;
-  // Returns the functions that the loader calls to construct globals.
-  [[nodiscard]] std::vector<std::uint64_t> list_initializers() const;
 
   // The cache of check_relocation.cpp: for a length, the start of each such function by its hash.
   mutable std::map<std::uint64_t, std::multimap<std::uint64_t, std::uint64_t>> function_hashes;
@@ -98,11 +94,6 @@ class BuildImages {
   // /proc shows a file's current name, which an upgrade can change. The result has the build's,
   // also for a module that the task maps only as a copy under another name.
   [[nodiscard]] ModuleMap read_modules(int task_id);
-  // The arguments, the environment, the listed paths and the configuration files.
-  [[nodiscard]] const std::vector<Bytes>& get_configuration_texts() const { return texts_; }
-  [[nodiscard]] const std::vector<Bytes>& get_seed_texts() const { return seed_texts_; }
-  // The data files that the live service read at its start.
-  [[nodiscard]] const std::vector<Bytes>& get_unlisted_paths() const { return unlisted_paths_; }
 
  private:
   void add_module(const std::string& path, const std::shared_ptr<const FileDescriptor>& file);
@@ -117,9 +108,6 @@ class BuildImages {
   std::map<std::string, std::uint64_t> replacement_inodes_;  // By module.
   std::map<std::string, FileMetadata> metadata_;  // Of descriptors_, once it has been needed.
   std::map<std::string, Bytes> headers_;          // Likewise.
-  std::vector<Bytes> texts_;
-  std::vector<Bytes> unlisted_paths_;
-  std::vector<Bytes> seed_texts_;
 };
 
 }  // namespace tocsin

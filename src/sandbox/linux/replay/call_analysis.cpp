@@ -14,6 +14,7 @@
 #include "platform/linux/io/borrowed_descriptor.h"
 #include "platform/linux/io/open_file.h"
 #include "platform/linux/network/service_socket.h"
+#include "sandbox/linux/spec/host_paths.h"
 
 namespace tocsin {
 namespace {
@@ -74,6 +75,16 @@ std::optional<ObservedExec> read_exec_call(int task_id, const Registers& registe
     call.path = read_task_link(task_id, fmt::format("fd/{}", static_cast<int>(arguments[0])));
   }
   return call;
+}
+
+bool is_service_program(const ReplicaSpec& spec, int task_id, const Path& path) {
+  const Path directory = fmt::format("/proc/{}", task_id);
+  std::error_code error;
+  return is_listed_program(spec, path) || path == "/proc/self/exe" ||
+         path.filename() == "jspawnhelper" ||
+         path.filename() == Path(read_task_link(task_id, "exe")).filename() ||
+         equivalent(directory / (path.is_absolute() ? "root" : "cwd") / path.relative_path(),
+                    directory / "exe", error);
 }
 
 std::string read_base_directory(int task_id, const Registers& registers, bool has_descriptor) {

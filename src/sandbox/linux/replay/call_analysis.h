@@ -5,6 +5,7 @@
 
 #include "common/endpoint.h"
 #include "sandbox/linux/binary/stack_unwinder.h"
+#include "sandbox/linux/spec/replica_spec.h"
 #include "sandbox/replay_outcome.h"
 
 // Interprets the syscalls at which seccomp stops a task.
@@ -12,6 +13,8 @@ namespace tocsin {
 
 // Returns std::nullopt unless the syscall is execve or execveat. `code_location` is left empty.
 [[nodiscard]] std::optional<ObservedExec> read_exec_call(int task_id, const Registers& registers);
+// Whether the task's execve of `path` runs the service's own code, which a replica does not skip.
+[[nodiscard]] bool is_service_program(const ReplicaSpec& spec, int task_id, const Path& path);
 
 // Returns the directory from which the syscall resolves a relative path. With has_descriptor, its
 // first argument can name one.

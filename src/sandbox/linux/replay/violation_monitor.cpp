@@ -23,15 +23,6 @@ constexpr std::size_t kTrapCodeBytes = 16;
 
 // A server in the style of inetd or sshd executes itself for each connection, and a JVM starts
 // every program through a launcher that reads the command from a pipe.
-bool is_own_executable(int task_id, const Path& path) {
-  const Path directory = fmt::format("/proc/{}", task_id);
-  std::error_code error;
-  return path == "/proc/self/exe" || path.filename() == "jspawnhelper" ||
-         path.filename() == Path(read_task_link(task_id, "exe")).filename() ||
-         equivalent(directory / (path.is_absolute() ? "root" : "cwd") / path.relative_path(),
-                    directory / "exe", error);
-}
-
 bool has_damage(const ReplayOutcome& outcome) {
   return !outcome.damaged_slots.empty() && !outcome.damaged_slots.front().is_guess;
 }
@@ -113,8 +104,7 @@ std::optional<ReplayOutcome> ViolationMonitor::observe_syscall(int task_id) {
     call->base_directory =
         read_base_directory(task_id, *registers, registers->orig_rax == SYS_execveat);
   call->has_emulated_user = has_emulated_user(task_id);
-  if (!is_listed_program(sandbox_.get_context().spec, call->path) &&
-      !is_own_executable(task_id, call->path))
+  if (!is_service_program(sandbox_.get_context().spec, task_id, call->path))
     handle_unlisted_program(task_id, *registers, *call);
   exec_calls_.push_back(std::move(*call));
   return std::nullopt;

@@ -98,6 +98,11 @@ void Breakpoints::skip_function(StoppedThread& thread, std::uint64_t value) {
   thread.registers.Rip = process_.add_constant("\xc3");
 }
 
+void Breakpoints::suspend_before_hit(StoppedThread& thread) {
+  thread.registers.Rip = process_.add_constant(encode_absolute_jump(thread.registers.Rip));
+  SuspendThread(process_.get_threads().at(thread.id).handle);
+}
+
 bool Breakpoints::write_first_byte(std::uint64_t address) const {
   const Breakpoint& breakpoint = breakpoints_.at(address);
   const bool is_armed = !breakpoint.handlers.empty() && breakpoint.stepping_thread_count == 0;

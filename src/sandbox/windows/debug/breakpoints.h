@@ -31,6 +31,8 @@ class Breakpoints {
 
   // For a thread at the entry of a function: makes it return `value`.
   void skip_function(StoppedThread& thread, std::uint64_t value);
+  // For a handler: suspends the thread, which hits the same breakpoint again once it is resumed.
+  void suspend_before_hit(StoppedThread& thread);
 
  private:
   struct Breakpoint {

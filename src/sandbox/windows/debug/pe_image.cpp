@@ -88,15 +88,6 @@ ByteView PeImage::get_bytes(std::uint64_t offset) const {
                    offset - section->VirtualAddress);
 }
 
-std::vector<ByteView> PeImage::list_data_sections() const {
-  std::vector<ByteView> contents;
-  for (const IMAGE_SECTION_HEADER& section : sections_) {
-    if ((section.Characteristics & (IMAGE_SCN_MEM_EXECUTE | IMAGE_SCN_MEM_DISCARDABLE)) == 0)
-      contents.push_back(get_bytes(section.VirtualAddress));
-  }
-  return contents;
-}
-
 bool PeImage::is_executable(std::uint64_t offset) const {
   const IMAGE_SECTION_HEADER* section = find_section(offset);
   return section != nullptr && (section->Characteristics & IMAGE_SCN_MEM_EXECUTE) != 0;

@@ -48,7 +48,6 @@ class PeImage {
   [[nodiscard]] bool is_library() const { return is_library_; }
   // From `offset` to the end of its section.
   [[nodiscard]] ByteView get_bytes(std::uint64_t offset) const;
-  [[nodiscard]] std::vector<ByteView> list_data_sections() const;
   [[nodiscard]] bool is_executable(std::uint64_t offset) const;
 
   [[nodiscard]] std::optional<std::uint32_t> find_export(std::string_view name) const;

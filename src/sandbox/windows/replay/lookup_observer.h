@@ -11,9 +11,6 @@ class LookupObserver final : public ReplicaExtension {
   LookupObserver(Debugger& debugger, const Replica& replica);
 
   void handle_module(const LoadedModule& /*module*/) override {}
-  bool check_exec(const ObservedExec& /*call*/, const StoppedThread& /*thread*/) override {
-    return true;
-  }
 
   // Returns the paths that the live service would have used. Requires the replica's lock.
   [[nodiscard]] std::vector<std::string> list_absent_paths() const;

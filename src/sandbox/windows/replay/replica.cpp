@@ -204,7 +204,6 @@ void Replica::handle_exit(const std::string& reason) {
 }
 
 bool Replica::handle_exec(const ObservedExec& call, StoppedThread& thread) {
-  if (extension_ && !extension_->check_exec(call, thread)) return false;
   if (events_.exec_calls.size() == kMaxExecCallCount) {
     end_replica(
         {ReplayEnd::LimitExceeded, fmt::format("max_exec_call_count={}", kMaxExecCallCount)});

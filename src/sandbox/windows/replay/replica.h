@@ -25,8 +25,6 @@ class ReplicaExtension {
  public:
   virtual ~ReplicaExtension() = default;
   virtual void handle_module(const LoadedModule& module) = 0;
-  // Returns false if the call is a violation.
-  virtual bool check_exec(const ObservedExec& call, const StoppedThread& thread) = 0;
 };
 
 // One confined process of a build. Its attempts to create a process fail until it is ready, and

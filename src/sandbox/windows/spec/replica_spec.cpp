@@ -11,7 +11,6 @@
 namespace tocsin {
 namespace {
 
-constexpr std::size_t kMaxConfigurationTextBytes = std::size_t{1} << 20;
 constexpr std::size_t kMaxSentFileBytes = kMaxLocalMessageBytes / 4 * 3;
 
 Result<> check_is_public(const Path& path, const std::vector<std::string>& private_paths) {
@@ -108,15 +107,6 @@ BuildId compute_build_id(const ReplicaSpec& spec) {
     append_framed_message(identity, is_local ? "" : argument);
   }
   return {compute_sha256(identity).bytes};
-}
-
-std::vector<Bytes> read_configuration_texts(const ReplicaSpec& spec) {
-  std::vector<Bytes> texts = spec.arguments;
-  texts.insert(texts.end(), spec.environment.begin(), spec.environment.end());
-  for (const auto& [path, file] : spec.configuration_files) {
-    if (file.content->size() <= kMaxConfigurationTextBytes) texts.push_back(*file.content);
-  }
-  return texts;
 }
 
 Result<ReplicaSpec> receive_replica_spec(int socket) {

@@ -61,9 +61,6 @@ void apply_replica_settings(ReplicaSpec& spec, const ReplicaSettings& settings,
 // environment.
 [[nodiscard]] BuildId compute_build_id(const ReplicaSpec& spec);
 
-// The arguments, the environment, and the content of the small configuration files.
-[[nodiscard]] std::vector<Bytes> read_configuration_texts(const ReplicaSpec& spec);
-
 // Blocks until the result of OpaqueReplicaSpec::send_to_worker has arrived.
 [[nodiscard]] Result<ReplicaSpec> receive_replica_spec(int socket);
 

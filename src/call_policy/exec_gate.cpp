@@ -1,0 +1,112 @@
+#include "call_policy/exec_gate.h"
+
+#include <algorithm>
+#include <span>
+
+#include "call_policy/call_policy.h"
+
+namespace tocsin {
+namespace {
+
+constexpr std::size_t kMaxRetainedQueryCount = 64;
+
+}  // namespace
+
+void ExecGate::clear_allowlist() {
+  allowlist_ = {};
+  open_queries_.clear();
+}
+
+bool ExecGate::is_allowed(const ExecCall& call, CallRisk risk) const {
+  if (allowlist_.has_call(call, risk)) return true;
+  const std::vector<SourceText> names = find_program_names(call.path, call.arguments);
+  const auto is_listed = [this](const SourceText& name) {
+    return std::ranges::count(allowed_programs_, name.text) > 0;
+  };
+  const bool has_interpreter = names.size() > 1 && is_system_interpreter(call.path);
+  return std::ranges::all_of(std::span(names).subspan(has_interpreter ? 1 : 0), is_listed);
+}
+
+ExecAction ExecGate::admit_call(int task_id, const ExecCall& call, CallRisk risk,
+                                TimePoint current_time) {
+  const auto released = std::ranges::find(paused_calls_, task_id, &PausedCall::task_id);
+  // Another thread can change the arguments of a paused call.
+  const bool is_decided = released != paused_calls_.end() && released->call == call;
+  const ExecAction decided_action = is_decided ? released->action : ExecAction::Pause;
+  remove_task(task_id);
+  if (is_decided) return decided_action;
+  if (is_allowed(call, risk)) return ExecAction::Run;
+  const ExecAction action = risk == CallRisk::High ? ExecAction::Fail : ExecAction::Run;
+  const std::size_t paused_count = std::ranges::count(paused_calls_, risk, &PausedCall::risk);
+  if (paused_count == kMaxPausedCallCount) return action;
+  const Duration timeout = action == ExecAction::Fail ? kFailTimeout : kRunTimeout;
+  paused_calls_.push_back(
+      {task_id, call, risk, hash_exec_signature(call), current_time + timeout, action});
+  send_queries(current_time);
+  return ExecAction::Pause;
+}
+
+// One answer usually clears all paused calls of its programs, so they share one query at a time.
+void ExecGate::send_queries(TimePoint current_time) {
+  for (const PausedCall& paused : paused_calls_) {
+    if (paused.state != PausedCall::State::Waiting || paused.release_time <= current_time) continue;
+    std::size_t open_count = 0;
+    bool has_same_programs = false;
+    for (const OpenQuery& open : open_queries_) {
+      if (open.deadline <= current_time || open.query.risk != paused.risk) continue;
+      ++open_count;
+      has_same_programs |= open.signature_hash == paused.signature_hash;
+    }
+    if (has_same_programs || open_count == kMaxOpenQueryCount) continue;
+    if (open_queries_.size() == kMaxRetainedQueryCount) open_queries_.pop_front();
+    open_queries_.push_back(
+        {{next_query_id_++, paused.call, paused.risk}, paused.signature_hash, paused.release_time});
+    send_query_(open_queries_.back().query);
+  }
+}
+
+void ExecGate::apply_decision(const ExecDecision& decision, TimePoint current_time) {
+  const auto open = std::ranges::find(open_queries_, decision.query_id,
+                                      [](const OpenQuery& entry) { return entry.query.query_id; });
+  if (open == open_queries_.end()) return send_queries(current_time);
+  const ExecQuery query = std::move(open->query);
+  open_queries_.erase(open);
+  const bool is_refused = decision.verdict == ExecVerdict::Refuse;
+  if (!is_refused) allowlist_.add_call(query.call, query.risk, decision.verdict);
+  for (PausedCall& paused : paused_calls_) {
+    if (paused.state != PausedCall::State::Waiting) continue;
+    if (is_refused ? paused.call != query.call || paused.risk != query.risk
+                   : !allowlist_.has_call(paused.call, paused.risk)) {
+      continue;
+    }
+    paused.state = PausedCall::State::Decided;
+    paused.action = is_refused ? ExecAction::Fail : ExecAction::Run;
+    paused.release_time = current_time;
+  }
+  send_queries(current_time);
+}
+
+std::optional<int> ExecGate::take_released_task(TimePoint current_time) {
+  for (PausedCall& paused : paused_calls_) {
+    if (paused.state == PausedCall::State::Released || paused.release_time > current_time) continue;
+    if (std::exchange(paused.state, PausedCall::State::Released) == PausedCall::State::Waiting)
+      send_queries(current_time);
+    return paused.task_id;
+  }
+  return std::nullopt;
+}
+
+TimePoint ExecGate::get_next_release_time() const {
+  TimePoint release_time = TimePoint::max();
+  for (const PausedCall& paused : paused_calls_) {
+    if (paused.state != PausedCall::State::Released)
+      release_time = std::min(release_time, paused.release_time);
+  }
+  return release_time;
+}
+
+void ExecGate::remove_task(int task_id) {
+  paused_calls_.remove_if([&](const PausedCall& paused) { return paused.task_id == task_id; });
+}
+
+}  // namespace tocsin

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <functional>
+#include <list>
+#include <optional>
+
+#include "call_policy/exec_allowlist.h"
+#include "common/time.h"
+
+namespace tocsin {
+
+enum class ExecAction : std::uint8_t { Run, Fail, Pause };
+
+// Decides the calls of one live service while it has a critical-call filter. A call that no review
+// has cleared is paused until the agent answers its query. It is the same for every data path and
+// operating system. No I/O; not thread-safe. Invariants:
+// - Only a decision adds to the allowlist, so traffic alone trains nothing.
+// - Every paused call is released by its deadline, and is then decided by its CallRisk. So the
+//   service is protected, and does not hang, while the agent is away.
+// - At most kMaxPausedCallCount calls of each risk are paused. Further ones are decided at once.
+class ExecGate {
+ public:
+  static constexpr std::size_t kMaxPausedCallCount = 256;
+  static constexpr std::size_t kMaxOpenQueryCount = 4;  // For each risk.
+  // A late review only delays a call that runs without one, but is the only chance for the others.
+  static constexpr Duration kRunTimeout = std::chrono::seconds(2);
+  static constexpr Duration kFailTimeout = std::chrono::seconds(10);
+
+  // Query IDs count up from first_query_id, which must differ between runs of the service.
+  ExecGate(std::uint64_t first_query_id, std::function<void(const ExecQuery&)> send_query)
+      : next_query_id_(first_query_id), send_query_(std::move(send_query)) {}
+
+  // Calls that run only these programs, also through a shell, need no review.
+  void set_allowed_programs(std::vector<std::string> programs) {
+    allowed_programs_ = std::move(programs);
+  }
+  // For a change of the filters, which may withdraw what a review has allowed.
+  void clear_allowlist();
+  [[nodiscard]] const ExecAllowlist& get_allowlist() const { return allowlist_; }
+
+  // After ExecAction::Pause the task stays stopped until take_released_task returns it. The caller
+  // then submits its call again.
+  [[nodiscard]] ExecAction admit_call(int task_id, const ExecCall& call, CallRisk risk,
+                                      TimePoint current_time);
+  void apply_decision(const ExecDecision& decision, TimePoint current_time);
+  [[nodiscard]] std::optional<int> take_released_task(TimePoint current_time);
+  // When take_released_task next has a result. TimePoint::max() if no call is paused.
+  [[nodiscard]] TimePoint get_next_release_time() const;
+  void remove_task(int task_id);
+
+ private:
+  struct PausedCall {
+    int task_id = 0;
+    ExecCall call;
+    CallRisk risk = CallRisk::High;
+    std::uint64_t signature_hash = 0;
+    TimePoint release_time;
+    ExecAction action = ExecAction::Fail;  // Unless a decision changes it, that of its risk.
+    enum class State : std::uint8_t { Waiting, Decided, Released } state = State::Waiting;
+  };
+
+  struct OpenQuery {
+    ExecQuery query;
+    std::uint64_t signature_hash = 0;
+    TimePoint deadline;  // Later calls do not wait for it from then on, but its answer counts.
+  };
+
+  [[nodiscard]] bool is_allowed(const ExecCall& call, CallRisk risk) const;
+  void send_queries(TimePoint current_time);
+
+  std::uint64_t next_query_id_;
+  std::function<void(const ExecQuery&)> send_query_;
+  std::vector<std::string> allowed_programs_;
+  ExecAllowlist allowlist_;
+  std::list<PausedCall> paused_calls_;  // Oldest first.
+  std::list<OpenQuery> open_queries_;   // Likewise.
+};
+
+}  // namespace tocsin

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <set>
+
+#include "call_policy/exec_gate.h"
+#include "execution_filter/linux/enforcer.h"
+#include "sandbox/linux/spec/replica_spec.h"
+
+namespace tocsin {
+
+// Applies the CriticalCall checks to the traced tasks of one live service. It needs no change of
+// their code: only a TaskEventKind::Seccomp event at each execve and execveat. A replica has no
+// such check, because its runs are what answers the queries. The tracer's thread owns it.
+class ExecCheck {
+ public:
+  enum class Outcome : std::uint8_t {
+    Unaffected,
+    Paused,   // Leave the task stopped until take_released_event returns the event.
+    Refused,  // The call will fail with EPERM. Resume the task, and do nothing else with the event.
+  };
+
+  // `enforcer` must outlive this object.
+  ExecCheck(ExecutionFilterEnforcer& enforcer, std::function<void(const ExecQuery&)> send_query,
+            std::function<void(const ExecutionFilterHit&)> report_hit);
+
+  void set_filters(const ExecutionFilterSet& filters);
+  void set_build(const ReplicaSpec& build);
+  // For a tracer that outlives the service's runs: until the next set_build, the calls are those of
+  // a start, which no session explains. Input may be queued already, so replays still decide them.
+  void expect_start() { is_starting_ = true; }
+  // Call it for every event of the service's tasks.
+  [[nodiscard]] Outcome handle_event(const TaskEvent& event);
+  void apply_decision(const ExecDecision& decision);
+  // Returns the event of a paused task, which must be handled again.
+  [[nodiscard]] std::optional<TaskEvent> take_released_event();
+  [[nodiscard]] Duration get_poll_timeout() const;
+
+  // Whether the task runs a program that an allowed call has started and that replicas skip. Its
+  // calls follow from that one, and are not checked.
+  [[nodiscard]] bool is_helper_task(int task_id) const { return helper_ids_.contains(task_id); }
+
+ private:
+  [[nodiscard]] Outcome check_call(const TaskEvent& event);
+
+  ExecutionFilterEnforcer& enforcer_;
+  std::function<void(const ExecutionFilterHit&)> report_hit_;
+  ExecGate gate_;
+  CallFilters filters_;
+  std::optional<ReplicaSpec> build_;  // Only its program and settings.
+  bool is_starting_ = false;
+  std::string search_path_;
+  std::map<int, TaskEvent> paused_events_;
+  std::set<int> helper_ids_;
+  std::set<int> pending_helper_ids_;  // They are helpers once their execve has succeeded.
+};
+
+}  // namespace tocsin

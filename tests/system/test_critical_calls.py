@@ -1,0 +1,105 @@
+"""After an injection alert, no client chooses a program and every call of the service still runs.
+
+The toys in data/calls have one protocol, which labeld.c describes.
+"""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness.cluster import wait_until
+from tests.system.call_toys import LANGUAGES, SOURCE_DIRECTORY, build_service
+from tests.system.execution_filters import wait_for_coverage, wait_for_service
+from tests.system.test_check_accuracy import (
+    assert_hits_live_check,
+    compile_toy,
+    get_backend_port,
+    raise_alert,
+    run_session,
+    send_trigger,
+)
+
+# The variants print it only if their own program runs.
+MARKER = b"INERTMARKER"
+VARIANTS = [
+    b"LABEL box; basename INERTMARKERS S",
+    b"LABEL $(ba''se\\name INERTMARKERS S)",
+    b"LABEL `/usr/bin/basen?me INERTMARKERS S` basen?me",
+    b"LABEL job1 | cut -c -3; basename INERTMARKERS S",
+    b"LABEL () { ba''sename INERTMARKERS S; }; echo",
+    b"LABEL x; echo INERTMARKER",
+]
+
+
+@pytest.fixture
+def start_hosts(create_cluster):
+    def start(settings, host_count=1):
+        cluster = create_cluster(host_count)
+        for host in cluster:
+            host.add_service(name="toy", listen=host.listen, framing="line", **settings)
+        cluster.start()
+        for host in cluster:
+            wait_for_service(host, lambda status: status["can_verify"])
+        return list(cluster)
+
+    return start
+
+
+def assert_benign_requests_run(port, count):
+    """Every label and every job number is new."""
+
+    def run_requests(index):
+        label = b"crate-%d of %d" % (index, 7**index)
+        replies = run_session(port, b"LABEL " + label, b"COUNT", b"SYSTEM")
+        assert replies == [b"OK " + label, b"OK job", b"OK Linux"]
+
+    with ThreadPoolExecutor(2) as pool:
+        list(pool.map(run_requests, range(count)))
+
+
+@pytest.mark.parametrize("language", LANGUAGES)
+def test_injection_filter_stops_variants_and_no_benign_call(start_hosts, tmp_path, language):
+    origin, receiver = start_hosts(build_service(language, tmp_path), host_count=2)
+    send_trigger(origin, b"LABEL box; inertmissingtool")
+    wait_for_coverage(receiver)
+    assert_benign_requests_run(receiver.port, 12)
+    assert receiver.get_service_status()["execution_hit_count"] == 0
+    for variant in VARIANTS:
+        assert MARKER not in b"".join(send_trigger(receiver, variant) or [])
+    # This input is in no log, so no replay explains the call.
+    assert_hits_live_check(receiver, VARIANTS[0])
+    assert_benign_requests_run(get_backend_port(receiver), 2)
+
+
+@pytest.mark.parametrize("command", [b"echo other", b"echo dock", b"echo x; inertmissingtool"])
+def test_harmless_requests_train_no_variant_of_an_own_program(start_hosts, tmp_path, command):
+    program_path = compile_toy("../calls/overwritten_command.c", tmp_path, "")
+    (host,) = start_hosts({"command": [str(program_path), "{port}"]})
+    raise_alert(host, b"x" * 32 + command)
+    # These labels suggest that the client supplies the argument by design.
+    for label, expected in ((b"dock", b"echo dock"), (b"gate", b"echo gate")):
+        assert run_session(host.port, label) == [expected]
+    for argument in (b"mark", b"dock1", b"dock marker"):
+        assert send_trigger(host, b"y" * 32 + b"echo " + argument) in (None, [b""], [b"FAILED"])
+    assert_hits_live_check(host, b"y" * 32 + b"echo duck")
+    assert run_session(host.port, b"gate", b"crate") == [b"echo gate", b"echo dock"]
+
+
+def test_periodic_job_runs_beside_a_bug_that_can_run_any_command(start_hosts):
+    command = ["/usr/bin/python3", str(SOURCE_DIRECTORY / "jobd.py"), "{port}"]
+    (host,) = start_hosts({"command": command})
+
+    def count_jobs():
+        return [*map(int, run_session(host.port, b"TICKS")[0].split())]
+
+    wait_until(lambda: host.get_service_status()["detector"]["investigation_count"] > 1)
+    raise_alert(host, b"RUN inertmissingtool")
+    # The filter holds what the agent has seen before the alert.
+    host.stop()
+    host.start()
+    wait_for_service(host, lambda status: status["serving"] and status["can_verify"])
+    wait_until(lambda: sum(count_jobs()) >= 4)
+    assert count_jobs()[1] == 0
+    assert run_session(host.port, b"UNAME") == [b"Linux"]
+    for variant in (b"RUN expr INERTMARKER", b"RUN uname -s -m", b"RUN e'x'pr INERTMARKER"):
+        assert send_trigger(host, variant) in (None, [b""], [b"FAILED"])
