@@ -7,9 +7,9 @@
   public.
 - **Fix.** A private directory of the service among public packages is data. A small package that the service
   owns is copied instead of shared. Root owns every package, so for it those in `/usr` stay shared.
-- **Open.** A file added later is still visible in a root service's package in `/usr`, or one with ELF files, over 256 entries,
-  over 1 MiB in files of up to that size, or over 64 MiB in larger ones, which are mounted one by one. An overlay cannot freeze its lower directory.
+- **Open.** A file added later is still visible in a root service's package in `/usr`, and in one beyond the limits of
+  [installed-files.md](installed-files.md).
 - **Test.** `private_directory_among_public_packages_is_data` and
   `file_that_the_service_adds_to_its_own_package_is_absent` in `tests/sandbox`.
   `test_replica_of_a_root_service_gets_no_late_private_file` in `tests/system/test_private_files.py` covers root; its
-  package of 300 files is an expected failure.
+  package of 2,100 files is an expected failure.
