@@ -101,8 +101,9 @@ Result<> FilterCatalog::load_stored_filters(const std::vector<AlertLogEntry>& en
 
 void FilterCatalog::load_filter(const StoredFilter& stored, bool is_saved) {
   const BugId& bug_id = stored.key.bug_id;
-  update_suspension(bug_id);
   Result<Filter> filter = decode_filter(stored.encoded_filter);
+  if (filter) add_aliases(bug_id, *filter);
+  update_suspension(bug_id);
   if (!filter) {
     spdlog::warn("stored filter={} is invalid and will be derived again: {}", bug_id.to_hex(),
                  filter.error().message);
@@ -172,7 +173,11 @@ void FilterCatalog::handle_commit(const FilterKey& key, const Result<>& commit) 
 void FilterCatalog::install_filter(EncodedAlert alert, Filter filter) {
   const FilterKey key = make_key(compute_bug_id(filter.type, filter.code_location));
   const AlertId alert_id = alert.id;
+  const bool was_disabled = is_disabled(key.bug_id);
+  add_aliases(key.bug_id, filter);
   update_suspension(key.bug_id);
+  if (records_.contains(key.bug_id) && is_disabled(key.bug_id) != was_disabled)
+    update_live_filters();
   untested_bugs_.erase(alert_id);
   // Version 0.3.0 may have given the same alert's bug another identity.
   if (const auto old = uncovered_bugs_.find(alert.id);

@@ -252,6 +252,8 @@ class FilterCatalog {
   void mark_saved_after_sync(const FilterKey& key);
   void add_recent_filter(const BugId& bug_id, Filter filter);
   void update_suspension(const BugId& bug_id);
+  // Call update_suspension next.
+  void add_aliases(const BugId& bug_id, const Filter& filter);
   void withdraw_guard_filters(const BugId& bug_id, const std::string& reason);
   void restore_guard_filters(const BugId& bug_id);
   [[nodiscard]] Result<BugLineage> load_lineage() const;
@@ -293,6 +295,7 @@ class FilterCatalog {
   std::map<BugId, std::int64_t> first_seen_unix_ms_;  // Of the bugs that have no record.
   std::function<bool(const BugId&)> suspension_rule_;
   std::set<BugId> suspended_bugs_;
+  std::map<BugId, std::vector<BugId>> alias_ids_;  // suspension_rule_ applies to them too.
   bool has_loaded_disablements_ = false;
   // By the start and the end of a timed disablement, in Unix time. A clock step changes none.
   std::map<std::pair<std::int64_t, std::int64_t>, TimePoint> expiry_deadlines_;

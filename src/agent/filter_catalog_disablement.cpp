@@ -174,8 +174,15 @@ void FilterCatalog::set_suspension_rule(std::function<bool(const BugId&)> rule) 
   update_live_filters();
 }
 
+void FilterCatalog::add_aliases(const BugId& bug_id, const Filter& filter) {
+  if (!filter.alias_ids.empty()) alias_ids_.try_emplace(bug_id, filter.alias_ids);
+}
+
 void FilterCatalog::update_suspension(const BugId& bug_id) {
-  if (suspension_rule_ && suspension_rule_(bug_id)) {
+  const auto aliases = alias_ids_.find(bug_id);
+  if (suspension_rule_ &&
+      (suspension_rule_(bug_id) ||
+       (aliases != alias_ids_.end() && std::ranges::any_of(aliases->second, suspension_rule_)))) {
     if (suspended_bugs_.insert(bug_id).second) withdraw_guard_filters(bug_id, "fleet directive");
   } else if (suspended_bugs_.erase(bug_id) != 0) {
     restore_guard_filters(bug_id);

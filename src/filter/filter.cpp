@@ -88,6 +88,12 @@ std::string make_printable(std::string_view text) {
 
 }  // namespace
 
+void add_alias_id(std::vector<BugId>& alias_ids, const BugId& bug_id) {
+  constexpr std::size_t kMaxAliasCount = 16;
+  if (alias_ids.size() < kMaxAliasCount && std::ranges::count(alias_ids, bug_id) == 0)
+    alias_ids.push_back(bug_id);
+}
+
 Filter make_exact_match_filter(ViolationType type, std::string_view code_location,
                                const Session& session) {
   Filter filter{type, std::string(code_location)};
@@ -111,6 +117,7 @@ Bytes encode_filter(const Filter& filter) {
   message.set_depends_on_end_of_input(filter.depends_on_end_of_input);
   message.set_reachability(static_cast<std::uint32_t>(filter.reachability));
   message.set_substitute(make_printable(filter.substitute));
+  for (const BugId& bug_id : filter.alias_ids) message.add_alias_ids(Bytes(bug_id.as_bytes()));
   if (const auto& specific = filter.specific) {
     message.mutable_message_lengths()->Assign(specific->message_lengths.begin(),
                                               specific->message_lengths.end());
@@ -141,6 +148,10 @@ Result<Filter> decode_filter(ByteView encoding) {
     return make_error("filter has unknown reachability={}", message.reachability());
   filter.reachability = static_cast<Reachability>(message.reachability());
   filter.substitute = make_printable(message.substitute());
+  for (const Bytes& bytes : message.alias_ids()) {
+    TOCSIN_ASSIGN_OR_RETURN(bug_id, BugId::from_bytes(bytes));
+    add_alias_id(filter.alias_ids, bug_id);
+  }
   for (const std::string& location : {filter.code_location, filter.write_location}) {
     if (location != make_printable(location)) {
       return make_error("filter location=\"{}\" is not at most {} bytes of printable ASCII",

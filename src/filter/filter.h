@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "common/result.h"
 #include "common/session.h"
@@ -37,8 +38,12 @@ struct Filter {
   // The violation follows the end of the stream, so screening ends the stream after each frame.
   bool depends_on_end_of_input = false;
   Reachability reachability = Reachability::Untested;
-  std::string substitute{};  // For Contained: what the proof depends on. Printable ASCII.
+  std::string substitute{};        // For Contained: what the proof depends on. Printable ASCII.
+  std::vector<BugId> alias_ids{};  // The IDs that another host or version may give this bug.
 };
+
+// Ignores a duplicate, and every ID after the first 16.
+void add_alias_id(std::vector<BugId>& alias_ids, const BugId& bug_id);
 
 // The fallback for a binary that cannot be traced: blocks exactly `session`.
 [[nodiscard]] Filter make_exact_match_filter(ViolationType type, std::string_view code_location,

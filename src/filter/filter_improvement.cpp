@@ -69,8 +69,11 @@ std::optional<Filter> improve_filter(const Filter& current, const Filter& candid
        current.reachability == Reachability::Untested && improved.execution.covers_bug);
   improved.reachability = (adopts_reachability ? candidate : current).reachability;
   improved.substitute = (adopts_reachability ? candidate : current).substitute;
-  if (!has_better_input_filter && improved.execution == current.execution &&
-      improved.reachability == current.reachability)
+  improved.alias_ids = current.alias_ids;
+  // A variant may end at another instruction, which is no reason to save the filter again.
+  if (improved.alias_ids.empty()) improved.alias_ids = candidate.alias_ids;
+  if (!has_better_input_filter && improved.alias_ids == current.alias_ids &&
+      improved.execution == current.execution && improved.reachability == current.reachability)
     return std::nullopt;
   return improved;
 }

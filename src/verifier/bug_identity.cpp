@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "alert/alert.h"
+#include "filter/filter.h"
 #include "verifier/candidate_violation.h"
 #include "verifier/replay_backend.h"
 
@@ -50,9 +52,9 @@ std::string describe_critical_call(const std::string& code_location, const CallF
 
 }  // namespace
 
-Bug identify_bug(const Bug& use, const Violation& violation,
-                 const std::optional<ObservedWrite>& write, const KnownBugs& known_bugs,
-                 ReplayBackend& backend) {
+BugIdentity identify_bug(const Bug& use, const Violation& violation,
+                         const std::optional<ObservedWrite>& write, const KnownBugs& known_bugs,
+                         ReplayBackend& backend) {
   std::vector<std::string> names;  // The first is the identity of a new bug.
   const bool is_own_branch =
       violation.branch_kind != BranchKind::Return && violation.branch.is_known();
@@ -65,12 +67,17 @@ Bug identify_bug(const Bug& use, const Violation& violation,
   }
   if (names.empty() || use.code_location != kUnknownCodeLocation)
     names.push_back(use.code_location);
-  for (std::string& name : names) {
-    name = backend.normalize_code_location(name);
-    if (const auto known = known_bugs.find({.code_location = name}); known != known_bugs.end())
-      return *known;
+  for (std::string& name : names) name = backend.normalize_code_location(name);
+  const auto known_name = std::ranges::find_if(
+      names, [&](const std::string& name) { return known_bugs.contains({.code_location = name}); });
+  BugIdentity identity{known_name == names.end()
+                           ? Bug{use.type, names.front()}
+                           : *known_bugs.find({.code_location = *known_name})};
+  for (const std::string& name : names) {
+    if (name != identity.bug.code_location)
+      add_alias_id(identity.alias_ids, compute_bug_id(use.type, name));
   }
-  return {use.type, names.front()};
+  return identity;
 }
 
 }  // namespace tocsin

@@ -2,7 +2,9 @@
 
 #include <optional>
 #include <set>
+#include <vector>
 
+#include "common/digest.h"
 #include "sandbox/slot_watch.h"
 #include "verifier/verdict.h"
 
@@ -23,11 +25,16 @@ class ReplayBackend;
 
 using KnownBugs = std::set<Bug>;
 
+struct BugIdentity {
+  Bug bug;
+  std::vector<BugId> alias_ids;  // Those that another host or version may give it.
+};
+
 // `use` has the proven type and the instruction that used the input. A violation that a known bug
 // covers gets that bug's identity, which version 0.3.0 took from the hijacked return, and
 // version 0.4.0 from a critical call alone.
-[[nodiscard]] Bug identify_bug(const Bug& use, const Violation& violation,
-                               const std::optional<ObservedWrite>& write,
-                               const KnownBugs& known_bugs, ReplayBackend& backend);
+[[nodiscard]] BugIdentity identify_bug(const Bug& use, const Violation& violation,
+                                       const std::optional<ObservedWrite>& write,
+                                       const KnownBugs& known_bugs, ReplayBackend& backend);
 
 }  // namespace tocsin

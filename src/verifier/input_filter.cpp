@@ -43,6 +43,7 @@ Filter make_proof_filter(Replayer& replayer, const ReplayScript& script, Proof p
   if (proof.program && filter.execution.covers_bug)
     filter.execution.call_profile = derive_call_profile(replayer, exploit, proof);
   filter.can_block = !proof.depends_on_end_of_input;
+  filter.alias_ids = proof.alias_ids;
   if (const auto& write = proof.violation.write) {
     const auto caller = std::ranges::find_if_not(write->call_stack, &CallFrame::is_runtime_library);
     if (caller != write->call_stack.end()) filter.write_location = to_string(caller->address);

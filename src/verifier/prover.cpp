@@ -79,19 +79,21 @@ class Prover {
         violation.branch = returns.size() == 1 ? returns.front() : CodeAddress();
       }
     }
-    Bug bug = identify_bug(use, violation, outcome.write, known_bugs_, replayer_.get_backend());
+    BugIdentity identity =
+        identify_bug(use, violation, outcome.write, known_bugs_, replayer_.get_backend());
     const bool has_ended_at_violation =
         outcome.signal_number != 0 && use.type != ViolationType::FunctionArgument;
     std::vector<ObservedExec> skipped_calls;
     std::ranges::copy_if(std::span(outcome.exec_calls)
                              .first(program ? program->call_index : outcome.exec_calls.size()),
                          std::back_inserter(skipped_calls), &ObservedExec::is_skipped);
-    return {.bug = std::move(bug),
+    return {.bug = std::move(identity.bug),
             .violation = std::move(violation),
             .depends_on_end_of_input = has_ended_at_violation && outcome.has_sent_end_of_input,
             .filter_slot = outcome.filter_slot,
             .program = program,
-            .skipped_calls = std::move(skipped_calls)};
+            .skipped_calls = std::move(skipped_calls),
+            .alias_ids = std::move(identity.alias_ids)};
   }
 
   // Returns the outcome of the first watch that finds a write.

@@ -35,6 +35,7 @@ struct Proof {
   std::optional<ChosenProgram> program{};
   std::vector<ObservedExec> skipped_calls{};  // Those that precede it.
   std::optional<ReplicaGap> gap{};            // The substitute that the proof depends on.
+  std::vector<BugId> alias_ids{};             // As in BugIdentity.
 };
 
 struct ProofRequest {

@@ -285,7 +285,7 @@ TEST_F(NodeTest, garbled_copy_and_false_claim_do_not_suppress_the_true_alert) {
   EXPECT_EQ(sent_batches_.at(0).records.at(0).claim, claim_);
   EXPECT_THAT(get_status().muted_hosts, ElementsAre(1));
   node_->handle_filter_enforced(claim_, time_);
-  EXPECT_EQ(get_status().counters.penalty_count, 2);
+  EXPECT_EQ(get_status().counters.penalty_count, 1);
   expect_throttled_peer(2);
 }
 

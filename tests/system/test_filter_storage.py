@@ -19,7 +19,8 @@ import pytest
 from harness.cluster import BINARY_DIRECTORY, wait_until
 from tests.system import freight
 from tests.system.alerts import encode_alert
-from tests.system.execution_filters import assert_variants_hit_filter
+from tests.system.execution_filters import assert_variants_hit_filter, wait_for_service
+from tests.system.test_directives import issue_directive
 from toys import load_toys
 
 TOYS = load_toys()
@@ -87,15 +88,19 @@ def test_upgrade_retires_the_filter_of_a_false_alert(create_cluster):
     assert {entry["state"] for entry in host.query("filter", "list")} == {"enforced"}
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="see Known issues in README.md")
-def test_new_host_gets_the_filter_ids_of_a_store_of_version_0_3_0(create_cluster):
-    upgraded_host, _ = cluster = create_cluster(2, freight.FREIGHT)
+@pytest.mark.parametrize("index", [0, 1], ids=["old_id", "new_id"])
+def test_directive_reaches_a_bug_under_its_old_and_its_new_id(create_cluster, index):
+    upgraded_host, new_host = cluster = create_cluster(2, freight.FREIGHT)
     install_old_store(upgraded_host, upgraded_host.get_status()["services"])
     upgraded_host.start()
     for host in cluster:
         host.wait_for_filter_count(2)
-    old_ids, new_ids = ({entry["id"] for entry in host.query("filter", "list")} for host in cluster)
-    assert new_ids == old_ids
+    id_sets = [{entry["id"] for entry in host.query("filter", "list")} for host in cluster]
+    (filter_id,) = id_sets[index] - id_sets[1 - index]
+    issue_directive(cluster, "disable-filters", filter_id, "--for", "1h")
+    for host in cluster:
+        wait_for_service(host, lambda status: status["disabled_filter_count"] == 1)
+    assert new_host.get_status()["overlay"]["penalty_count"] == 0
 
 
 @pytest.mark.parametrize("is_same_build", [True, False])

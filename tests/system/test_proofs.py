@@ -1,6 +1,7 @@
 """The toys in data/proofs get a filter exactly if they have a bug."""
 
 import contextlib
+import hashlib
 import os
 import shutil
 import signal
@@ -15,6 +16,7 @@ from harness.cluster import wait_until
 from tests.system.alerts import BUFFER_OVERFLOW, FUNCTION_ARGUMENT, encode_alert
 from tests.system.execution_filters import wait_for_coverage, wait_for_service
 from tests.system.test_check_accuracy import compile_toy, open_connection, run_session, send_trigger
+from tests.system.test_directives import issue_directive
 
 SOURCE_DIRECTORY = Path(__file__).parent / "data/proofs"
 PROGRAM = b"/usr/bin/nproc"
@@ -355,6 +357,20 @@ def test_two_injections_behind_one_helper_are_both_flooded(start_toy):
     for count, verb in enumerate((b"LABEL", b"MANIFEST"), 1):
         send_trigger(origin, verb + b" box; inertmissingtool")
         wait_for_coverage(receiver, count)
+
+
+def test_directive_with_the_id_of_version_0_4_0_reaches_an_injection(create_cluster, tmp_path):
+    (host,) = cluster = create_cluster(1)
+    command = [str(compile_toy(str(SOURCE_DIRECTORY / "shared_helper.c"), tmp_path, "")), "{port}"]
+    host.add_service(name="toy", listen=host.listen, framing="line", command=command)
+    cluster.start()
+    send_trigger(host, b"LABEL box; inertmissingtool")
+    wait_for_coverage(host)
+    call_site, _ = host.query("filter", "list")[0]["site"].split(",")
+    old_id = hashlib.sha256(f"function-argument {call_site}".encode()).hexdigest()
+    # The command fails, because this fleet has no upgraded host that lists the old ID.
+    issue_directive(cluster, "disable-filters", old_id, "--for", "1h", check=False)
+    wait_for_service(host, lambda status: status["disabled_filter_count"] == 1)
 
 
 def test_function_with_one_caller_keeps_the_identity_of_version_0_4_0(start_toy):

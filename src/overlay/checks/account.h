@@ -57,14 +57,17 @@ struct Account {
   // Claims for the running build that did not reproduce. Its environment or data may differ here.
   RecentCount false_claim_count;
   TimePoint throttle_end_time = kDistantPast;
-  RecentCount unverifiable_count;  // For the running build. It selects a budget, and is no penalty.
+  // Claims for the running build that were unverifiable or showed another bug. They cost no
+  // penalty.
+  RecentCount unconfirmed_claim_count;
   RecentCount inconclusive_count;  // Not proof of a lie; it lowers priority and spaces out checks.
   TimePoint next_check_time = kDistantPast;
   RecentCount other_build_refutation_count;
   RecentCount relay_count;
 
   void discard_check_failures() {
-    false_claim_count = unverifiable_count = inconclusive_count = other_build_refutation_count = {};
+    false_claim_count = unconfirmed_claim_count = inconclusive_count =
+        other_build_refutation_count = {};
     throttle_end_time = next_check_time = kDistantPast;
   }
 

@@ -526,7 +526,7 @@ CheckBudget CheckScheduler::select_budget(const QueuedAlert& entry, const Accoun
 std::optional<CheckBudget> CheckScheduler::select_second_chance_budget(
     const QueuedAlert& entry, const Account& account) const {
   const std::uint32_t unproven_count = account.false_claim_count.get_count(get_time()) +
-                                       account.unverifiable_count.get_count(get_time());
+                                       account.unconfirmed_claim_count.get_count(get_time());
   if (unproven_count == 0 || unproven_count != count_wasted_checks(account) ||
       entry.source != AlertSource::ChosenPeer || entry.repeats_claim) {
     return std::nullopt;
@@ -580,7 +580,7 @@ bool CheckScheduler::has_several_senders(const QueuedAlert& entry) const {
 std::uint32_t CheckScheduler::count_wasted_checks(const Account& account) const {
   return account.penalty_count.get_count(get_time()) +
          account.false_claim_count.get_count(get_time()) +
-         account.unverifiable_count.get_count(get_time()) +
+         account.unconfirmed_claim_count.get_count(get_time()) +
          account.inconclusive_count.get_count(get_time());
 }
 
@@ -623,7 +623,8 @@ void CheckScheduler::record_proof(const RunningCheck& check, const Claim& proven
     return;
   }
   forgery_count_.remove_events(count_attempts(entry));
-  if (claim_key != entry.claim_key) record_false_claim(entry);
+  // An honest peer may have stored the bug under the ID of an earlier version.
+  if (claim_key != entry.claim_key) record_wasted_check(entry);
 }
 
 void CheckScheduler::record_unproven_alert(const QueuedAlert& entry, Verdict verdict) {
@@ -634,9 +635,7 @@ void CheckScheduler::record_unproven_alert(const QueuedAlert& entry, Verdict ver
   } else if (verdict == Verdict::Refuted) {
     record_false_claim(entry);
   } else {
-    // A forger can choose this verdict too, so it spends the sender's budget without a penalty.
-    account.unverifiable_count.add_event(get_time());
-    record_possible_forgery();
+    record_wasted_check(entry);
   }
 }
 
@@ -669,6 +668,12 @@ void CheckScheduler::record_false_claim(const QueuedAlert& entry) {
   Account& account = context_.get_account(entry.record.origin_id);
   account.throttle_end_time =
       get_time() + compute_penalty_duration(account.false_claim_count.add_event(get_time()));
+  record_possible_forgery();
+}
+
+// A forger can choose such a result too, so it spends the sender's budget without a penalty.
+void CheckScheduler::record_wasted_check(const QueuedAlert& entry) {
+  context_.get_account(entry.record.origin_id).unconfirmed_claim_count.add_event(get_time());
   record_possible_forgery();
 }
 

@@ -155,6 +155,7 @@ class CheckScheduler : public Component {
   void record_unproven_alert(const QueuedAlert& entry, Verdict verdict);
   void record_inconclusive_check(QueuedAlert& entry, Duration duration);
   void record_false_claim(const QueuedAlert& entry);
+  void record_wasted_check(const QueuedAlert& entry);
   void record_possible_forgery();
 
   Handlers handlers_;
