@@ -27,7 +27,7 @@ Result<Alert> decode_record_alert(const Record& record) {
 
 bool AlertRouter::needs_alert(LogKind log, const Record& offer, std::uint64_t record_key) {
   detect_known_bug(offer);
-  if (newer_format_alerts_.get_value(offer.alert_id) ||
+  if (newer_format_records_.get_value(record_key) ||
       (log == LogKind::Relayed && submitted_statements_.get_value(record_key ^ offer.origin_id)))
     return false;
   const bool needs_check = checks_.needs_alert(offer);
@@ -85,7 +85,7 @@ void AlertRouter::detect_known_bug(const Record& record) {
 }
 
 void AlertRouter::accept_newer_format(const Record& record) {
-  newer_format_alerts_[record.alert_id] = true;
+  newer_format_records_[compute_record_key(record)] = true;
   if (context_.find_service(record.claim.service) == nullptr) return;
   newer_format_services_.insert(record.claim.service);
   checks_.get_verdicts().mark_as_resolved(record.alert_id, compute_claim_key(record.claim));
@@ -113,7 +113,7 @@ void AlertRouter::relay_covered_record(const Record& record) {
 
 void AlertRouter::resubmit_relayed_log() {
   submitted_statements_ = {};
-  newer_format_alerts_ = {};
+  newer_format_records_ = {};
   for (const AlertLog::Entry& entry : context_.logs.relayed.get_entries()) {
     const Record record = entry.to_record();
     submitted_statements_[compute_record_key(record) ^ record.origin_id] = checks_.submit_alert(

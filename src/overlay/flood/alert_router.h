@@ -58,7 +58,7 @@ class AlertRouter {
   std::unordered_set<std::uint64_t> verified_record_keys_;  // Of alert ID and claim.
   // Records with a valid signature that the scheduler has received, by record key and origin.
   BoundedMap<std::uint64_t, bool, 4096> submitted_statements_;
-  BoundedMap<AlertId, bool, 1024> newer_format_alerts_;
+  BoundedMap<std::uint64_t, bool, 1024> newer_format_records_;  // By record key.
   std::set<std::string> newer_format_services_;
 };
 

@@ -331,9 +331,10 @@ CatchUpState Lease::count_attestations(const WitnessTable::CommitteeView& commit
     } else {
       ++state.pending_count;
       // A backlog defers every request.
-      if (attestation.has_backlog)
+      if (attestation.has_backlog) {
         state.extension_time =
             std::max(state.extension_time, state.contact_time + wan::kTransferTimeout);
+      }
     }
     if (!is_self && (attestation.pending.awaited & services) != 0) state.awaited = Awaited::Alert;
   }

@@ -157,8 +157,13 @@ HostIndex Witness::draw_receiver(CellIndex cell) {
                                  context_.random.draw_index(kLastRelayShareDivisor) == 0))) {
     return *last_relay;
   }
-  return state_.draw_host(counted_hosts.empty() ? state_.get_layout().get_cell_hosts(cell)
-                                                : counted_hosts);
+  const auto hosts =
+      counted_hosts.empty() ? state_.get_layout().get_cell_hosts(cell) : counted_hosts;
+  if (hosts.size() > kMaxTinyCellSize) return state_.draw_host(hosts);
+  // The only honest host of a tiny cell could go without a random draw for a whole lease.
+  std::optional<std::size_t>& cursor = get_destination(cell).receiver_cursor;
+  cursor = cursor ? *cursor + 1 : context_.random.draw_index(hosts.size());
+  return hosts[*cursor % hosts.size()];
 }
 
 void Witness::append_sample(std::vector<Heartbeat>& heartbeats,

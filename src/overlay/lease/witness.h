@@ -33,6 +33,7 @@ class Witness : public Role {
     TimePoint next_bundle_time = kNever;
     TimePoint boost_end_time = kDistantPast;
     // Known to be running, which matters where most hosts are not.
+    std::optional<std::size_t> receiver_cursor;  // In a tiny cell.
     std::optional<HostIndex> last_relay;
     RateLimiter substitute_limiter;  // For all requesters that are not relays by rank.
   };
