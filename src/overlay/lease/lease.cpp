@@ -330,11 +330,7 @@ CatchUpState Lease::count_attestations(const WitnessTable::CommitteeView& commit
       if (attestation.is_serving) ++state.serving_count;
     } else {
       ++state.pending_count;
-      // A backlog defers every request.
-      if (attestation.has_backlog) {
-        state.extension_time =
-            std::max(state.extension_time, state.contact_time + wan::kTransferTimeout);
-      }
+      state.has_backlog |= attestation.has_backlog;
     }
     if (!is_self && (attestation.pending.awaited & services) != 0) state.awaited = Awaited::Alert;
   }

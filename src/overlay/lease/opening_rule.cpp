@@ -30,9 +30,12 @@ TimePoint compute_opening_deadline(const WitnessTable::CommitteeView& committee,
 
   const bool may_await_main_part =
       !has_main_part && state.pending_count >= committee.min_informed_count;
-  return std::min(std::max(state.contact_time + wan::kReplyTimeout, state.extension_time),
-                  std::max(state.contact_time, state.new_bug_time) +
-                      (may_await_main_part ? kMainPartShare : kMinorityShare));
+  const TimePoint limit = std::max(state.contact_time, state.new_bug_time) +
+                          (may_await_main_part ? kMainPartShare : kMinorityShare);
+  // A backlog is a deferral. Hostile requests must not be able to silence the whole main part.
+  if (state.has_backlog && may_await_main_part) return limit;
+  const Duration timeout = state.has_backlog ? wan::kTransferTimeout : wan::kReplyTimeout;
+  return std::min(std::max(state.contact_time + timeout, state.extension_time), limit);
 }
 
 }  // namespace tocsin::overlay::lease

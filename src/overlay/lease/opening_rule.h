@@ -21,6 +21,7 @@ struct CatchUpState {
   std::size_t caught_up_count = 0;   // Witnesses whose verified bugs for it all have a verdict.
   std::size_t serving_count = 0;     // Of those.
   std::size_t pending_count = 0;     // The other witnesses with a statement.
+  bool has_backlog = false;          // One of those has no budget for replies, and queues requests.
   bool has_fleet_agreement = false;  // From the FleetPoll.
   Awaited awaited = Awaited::Nothing;
   TimePoint contact_time;                   // Since when a quorum has statements.

@@ -228,8 +228,14 @@ void Reconciler::run_catch_up() {
     progress_.request_credit =
         std::min(progress_.request_credit, 0.0) + share * kSiteRequestsPerTick;
   }
+  // Requests whose replies cannot postpone the deadline get only the credit that the others leave.
+  const auto is_optional = [&](HostIndex host) { return !catch_ups_.at(host).extends_deadline; };
+  const std::size_t optional_count =
+      std::stable_partition(due_hosts.begin(), due_hosts.end(), is_optional) - due_hosts.begin();
   for (; progress_.request_credit > 0 && !due_hosts.empty(); due_hosts.pop_back()) {
-    std::swap(due_hosts[context_.random.draw_index(due_hosts.size())], due_hosts.back());
+    const std::size_t first = due_hosts.size() > optional_count ? optional_count : 0;
+    std::swap(due_hosts[first + context_.random.draw_index(due_hosts.size() - first)],
+              due_hosts.back());
     // A download of any size then starts with probability byte_credit / size.
     const double max_alert_bytes =
         std::exchange(progress_.byte_credit, 0) / (1 - context_.random.draw_fraction());
