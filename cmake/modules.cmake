@@ -56,24 +56,26 @@ check_module(src/worker alert call_policy filter resources sandbox verifier)
 # Around the live service.
 check_module(src/supervisor call_policy execution_filter sandbox)
 check_module(src/observer execution_filter process_hooks sandbox supervisor)
+check_module(src/launcher sandbox supervisor)
 check_module(src/screening binding call_policy execution_filter resources sandbox tls)
 check_module(src/guard binding filter network_hooks screening tls)
 check_module(src/detector binding call_policy guard verifier worker)
 
 # Configuration, wiring and commands.
 check_module(src/config alert call_policy detector guard overlay roster supervisor tls)
-check_module(src/adoption alert config)
+check_module(src/loader alert config network_hooks observer process_hooks)
+check_module(src/adoption alert config loader)
 check_module(src/report alert roster)
-check_module(src/agent alert config detector directive filter guard overlay resources roster screening store
-  supervisor transport verifier worker)
-check_module(src/cli adoption agent alert config directive metrics pcap report roster sandbox
-  supervisor)
+check_module(src/agent alert config detector directive filter guard launcher loader observer overlay
+  resources roster screening store supervisor transport verifier worker)
+check_module(src/cli adoption agent alert config directive loader metrics pcap report roster
+  sandbox supervisor)
 
 # Drills and simulation.
 check_module(scenario)
 check_module(sim alert overlay report scenario transport)
 list(APPEND declared_names toys)
-check_module(drill agent alert config report sandbox scenario screening sim toys worker)
+check_module(drill agent alert config loader report sandbox scenario screening sim toys worker)
 
 if(undeclared_directories)
   message(SEND_ERROR "cmake/modules.cmake does not declare ${undeclared_directories}")

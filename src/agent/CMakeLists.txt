@@ -13,5 +13,7 @@ tocsin_add_library(agent
     background_writer.cpp output_queue.cpp saved_state.cpp service_renames.cpp
     filter_catalog_containment.cpp verdict_ledger.cpp verdict_requests.cpp
     protected_service_checks.cpp protected_service_detection.cpp
+    linux/attached_service.cpp linux/service_attacher.cpp windows/service_attacher.cpp
   DEPENDS tocsin_config tocsin_control tocsin_detector tocsin_directive tocsin_filter tocsin_guard
-    tocsin_overlay_network tocsin_screening tocsin_store tocsin_supervisor tocsin_worker)
+    tocsin_overlay_network tocsin_screening tocsin_store tocsin_supervisor tocsin_worker
+    "$<$<PLATFORM_ID:Linux>:tocsin_launcher;tocsin_loader_client;tocsin_observer>")

@@ -31,6 +31,7 @@ Result<std::shared_ptr<const Roster>> check_reloaded_config(Config& config, cons
       {"dscp", config.dscp == current.dscp},
       {"control_socket", config.control_socket == current.control_socket},
       {"guard_socket", config.guard_socket == current.guard_socket},
+      {"loader_socket", config.loader_socket == current.loader_socket},
       {"supervisor_socket_directory",
        config.supervisor_socket_directory == current.supervisor_socket_directory},
       {"overlay", config.overlay == current.overlay}};
@@ -57,9 +58,10 @@ Agent::Agent(asio::io_context& io_context, Config config, HostIdentity identity,
       network_(io_context, std::move(identity)),
       guard_(io_context, {.socket_path = config_.guard_socket.value_or(Path())},
              make_guard_handlers()),
+      attacher_(ServiceAttacher::create(io_context, guard_, config_)),
       node_(config_.overlay, make_membership(*network_.get_identity().roster),
             network_.get_identity().index, generate_random_uint64(), network_, *this),
-      context_{io_context, store_, archive_, events_, guard_, node_},
+      context_{io_context, store_, archive_, events_, guard_, *attacher_, node_},
       lease_timer_(io_context) {}
 
 Result<> Agent::start(CompletionHandler handler) {
@@ -208,7 +210,17 @@ void Agent::reload_config(const CompletionHandler& handler, bool is_roster_only)
       check_reloaded_config(*config, config_, host_key).and_then(adopt_newest_roster);
   if (!result) return finish_reload(result);
   update_tls_history(*config);
-  configure_services(std::move(*config), finish_reload);
+  std::vector<ServiceConfig> new_attachments = config->services;
+  std::erase_if(new_attachments, [this](const ServiceConfig& service) {
+    const ProtectedService* const current = find_service(service.name);
+    return service.guard.data_path == DataPath::Proxy ||
+           (current != nullptr && current->can_update_config(service));
+  });
+  attacher_->check_services(std::move(new_attachments), [this, config = std::move(*config),
+                                                         finish_reload](const Result<>& check) {
+    if (check) return configure_services(config, finish_reload);
+    finish_reload(make_error("{}: {}", config.path.string(), check.error().message));
+  });
 }
 
 // The guard goes first, because it can refuse the configuration as a whole.
@@ -249,6 +261,7 @@ Result<> Agent::replace_services() {
   for (auto& [name, catalog] : catalogs_) {
     if (!get_service_config(config_, name)) catalog.unload_build();
   }
+  attacher_->detach_removed_services(config_);
   follow_service_renames();
   // The sockets for `tocsin exec` must exist before they can be hidden from a spawned service.
   std::vector<ServiceConfig> configs = config_.services;
@@ -261,7 +274,7 @@ Result<> Agent::replace_services() {
                                                         record_filter_states(name);
                                                         announce_builds();
                                                       });
-    if (const Result<> start = service->start_supervisor(config_); !start) {
+    if (const Result<> start = service->connect_live_service(config_); !start) {
       result = make_error("{}: service={}: {}", config_.path.string(), config.name,
                           start.error().message);
       continue;

@@ -113,6 +113,7 @@ class Agent final : private overlay::HostEnvironment {
   std::map<std::string, TimePoint> local_gate_deadlines_;  // Of `tocsin gate open`, by service.
   OverlayNetwork network_;
   GuardClient guard_;
+  std::unique_ptr<ServiceAttacher> attacher_;
   overlay::Node node_;
   HostContext context_;
   // A catalog stays after its service is removed, because pending handlers refer to it.

@@ -2,6 +2,7 @@
 
 #include "agent/alert_archive.h"
 #include "agent/event_log.h"
+#include "agent/service_attacher.h"
 #include "guard/control/guard_client.h"
 #include "overlay/node.h"
 #include "store/async_store.h"
@@ -15,6 +16,7 @@ struct HostContext {
   AlertArchive& archive;
   EventLog& events;
   GuardClient& guard;
+  ServiceAttacher& attacher;
   overlay::Node& node;
 };
 

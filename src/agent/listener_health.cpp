@@ -58,7 +58,8 @@ bool has_ipv4_only_dual_stack_socket(const std::vector<BackendRoute>& routes,
 std::string find_listener_fault(const GuardServiceSettings& settings,
                                 const GuardServiceStatus& guard, const Endpoint& backend,
                                 const std::vector<BackendRoute>& routes) {
-  if (!guard.listen_error.empty()) return guard.listen_error;
+  if (!guard.listen_error.empty() || settings.data_path == DataPath::Kernel)
+    return guard.listen_error;
   std::error_code error;
   const asio::ip::address listen = asio::ip::make_address(settings.listen.address, error);
   const bool is_mapped = listen.is_v6() && listen.to_v6().is_v4_mapped();

@@ -8,6 +8,7 @@
 #include "config/private_paths.h"
 #include "guard/proxy/proxy_protocol.h"
 #include "platform/clock.h"
+#include "supervisor/service_monitor.h"
 
 namespace tocsin {
 namespace {
@@ -23,6 +24,15 @@ BuildId compute_policy_build_id(const BuildId& build_id, const CallPolicySetting
   Bytes input(build_id.as_bytes());
   for (const std::string& program : programs) input += program + '\0';
   return {compute_sha256(input).bytes};
+}
+
+Result<LiveService> supervise_service(asio::io_context& io_context, SupervisorSettings settings,
+                                      const Config& host_config, LiveServiceHandlers handlers) {
+  return ServiceMonitor::create(io_context, std::move(settings),
+                                host_config.supervisor_socket_directory, std::move(handlers))
+      .map([](const std::shared_ptr<ServiceMonitor>& monitor) {
+        return LiveService{monitor, monitor, monitor};
+      });
 }
 
 }  // namespace
@@ -63,14 +73,14 @@ void ProtectedService::record_config() {
                                {"gate_policy", to_string(config_.guard.gate_policy)}});
 }
 
-Result<> ProtectedService::start_supervisor(const Config& host_config) {
+Result<> ProtectedService::connect_live_service(const Config& host_config) {
   SupervisorSettings settings = config_.supervisor;
   settings.private_paths = list_private_paths(host_config);
   settings.instance_directory = host_config.data_directory.string();
   if (!settings.command.empty())
     settings.lock_directory =
         (host_config.data_directory / "services" / (config_.name + ".lock")).string();
-  ServiceMonitor::Handlers handlers{
+  const LiveServiceHandlers handlers{
       .on_ready = [this](RunningService service) { handle_ready(std::move(service)); },
       .on_crash = [this](const ServiceCrash& crash) { handle_crash(crash); },
       .on_exec = std::bind_front(&ProtectedService::handle_exec, this),
@@ -88,11 +98,12 @@ Result<> ProtectedService::start_supervisor(const Config& host_config) {
           },
       .on_exec_query = std::bind_front(&ProtectedService::handle_exec_query, this)};
   TOCSIN_ASSIGN_OR_RETURN(
-      supervisor,
-      ServiceMonitor::create(context_.io_context, std::move(settings),
-                             host_config.supervisor_socket_directory, std::move(handlers)));
-  supervisor_ = std::move(supervisor);
-  catalog_.set_live_service(supervisor_, config_);
+      live,
+      config_.guard.data_path == DataPath::Kernel
+          ? context_.attacher.attach_service(config_, std::move(settings), handlers)
+          : supervise_service(context_.io_context, std::move(settings), host_config, handlers));
+  live_ = std::move(live);
+  catalog_.set_live_service(live_.filters, config_);
   return {};
 }
 
@@ -101,17 +112,19 @@ bool ProtectedService::can_update_config(const ServiceConfig& config) const {
   const ReplicaSettings replica = std::exchange(settings.replica, config_.supervisor.replica);
   settings.stop_timeout = config_.supervisor.stop_timeout;
   return settings == config_.supervisor && config.call_policy == config_.call_policy &&
+         config.guard.data_path == config_.guard.data_path && config.target == config_.target &&
          replica.extra_listeners == settings.replica.extra_listeners;
 }
 
 void ProtectedService::update_config(ServiceConfig config) {
-  supervisor_->set_stop_timeout(config.supervisor.stop_timeout);
+  live_.controller->set_stop_timeout(config.supervisor.stop_timeout);
+  live_.controller->set_enforced(config.guard.mode == GuardMode::Enforce);
   is_seed_data_outdated_ = !config.supervisor.replica.seed_data.empty();
   const bool is_changed = config != config_;
   config_ = std::move(config);
   send_replica_settings();
   if (is_changed) record_config();
-  catalog_.set_live_service(supervisor_, config_);
+  catalog_.set_live_service(live_.filters, config_);
   if (is_changed && pool_) {
     abandon_checks();
     start_pool();

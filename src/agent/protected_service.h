@@ -14,7 +14,7 @@
 #include "config/config.h"
 #include "detector/detector.h"
 #include "detector/exec_reviewer.h"
-#include "supervisor/service_monitor.h"
+#include "supervisor/live_service.h"
 #include "worker/input_filter_updater.h"
 #include "worker/worker_pool.h"
 
@@ -23,7 +23,7 @@ namespace tocsin {
 [[nodiscard]] WorkerPoolOptions make_pool_options(const ServiceConfig& config,
                                                   OpaqueReplicaSpec replica_spec);
 
-// Connects one service's supervisor, worker pool, detector and filters. Not thread-safe.
+// Connects one live service to its worker pool, detector and filters. Not thread-safe.
 // Invariant: the guard has a back end only while the filters of the running build are loaded.
 class ProtectedService {
  public:
@@ -35,7 +35,7 @@ class ProtectedService {
 
   ~ProtectedService() { fail_waiting_checks(); }
 
-  [[nodiscard]] Result<> start_supervisor(const Config& host_config);
+  [[nodiscard]] Result<> connect_live_service(const Config& host_config);
   // False if the service must be created anew.
   [[nodiscard]] bool can_update_config(const ServiceConfig& config) const;
   void update_config(ServiceConfig config);
@@ -56,7 +56,7 @@ class ProtectedService {
   void screen_session(ObservedSession session, GuardClient::VerdictSender send_verdict);
   void submit_shadow_sample(ObservedSession session);
   void set_gate_override(TimePoint deadline);
-  bool restart_service(bool is_forced) { return supervisor_->restart_service(is_forced); }
+  bool restart_service(bool is_forced) { return live_.controller->restart_service(is_forced); }
   [[nodiscard]] bool is_partially_stopped() const { return is_partially_stopped_; }
 
   [[nodiscard]] const ServiceConfig& get_config() const { return config_; }
@@ -193,7 +193,7 @@ class ProtectedService {
   std::shared_ptr<DeferredStart> deferred_start_;   // Resetting it cancels its timer.
   bool is_partially_stopped_ = false;  // The back end stays open for its remaining listeners.
   bool is_backend_pending_ = false;    // The last start waits for its execution filters.
-  std::shared_ptr<ServiceMonitor> supervisor_;
+  LiveService live_;
   std::shared_ptr<WorkerPool> pool_;
   std::unique_ptr<Detector> detector_;
   std::unique_ptr<ExecReviewer> exec_reviewer_;

@@ -64,7 +64,7 @@ void ProtectedService::watch_for_repair() {
 void ProtectedService::send_replica_settings() {
   ReplicaSettings settings = config_.supervisor.replica;
   settings.requested_libraries = requested_libraries_;
-  supervisor_->update_replica_settings(settings);
+  live_.observer->update_replica_settings(settings);
 }
 
 bool ProtectedService::request_libraries(const std::vector<std::string>& absent_paths) {

@@ -119,7 +119,13 @@ Result<> handle_service_test_request(Agent& agent, const Json& request,
 Result<> handle_service_restart_request(Agent& agent, const Json& request,
                                         const ReplySender& send_reply) {
   TOCSIN_ASSIGN_OR_RETURN(service, select_started_service(agent, request.value("service", "")));
-  if (!service->restart_service(request.value("force", false))) {
+  const bool is_forced = request.value("force", false);
+  if (!is_forced && !service->get_config().target.cgroup.empty()) {
+    return make_error(
+        "service={} has no unit, so only its own manager can restart it; --force kills it",
+        service->get_config().name);
+  }
+  if (!service->restart_service(is_forced)) {
     return make_error("service={} is not running{}", service->get_config().name,
                       service->get_config().supervisor.command.empty() ? "; start its unit" : "");
   }

@@ -67,6 +67,22 @@ std::string describe_version(const std::string& version) {
   return version.empty() ? "0.5.0 or older" : version;
 }
 
+// The ports are those on which the service listened at its last start, whatever is configured.
+Json describe_attachment(const ProtectedService& service) {
+  const AttachmentTarget& target = service.get_config().target;
+  Json description{{"ports", Json::array()}};
+  if (!target.unit.empty()) description["unit"] = target.unit;
+  if (!target.cgroup.empty()) description["cgroup"] = target.cgroup;
+  if (service.get_config().guard.listen.port == 0) description["listen"] = "";
+  if (!service.get_last_start()) return description;
+  for (const BackendRoute& route : service.get_last_start()->routes) {
+    description["ports"].push_back(
+        {{"protocol", to_string(route.protocol)}, {"listen", to_string(route.backend)}});
+  }
+  if (!description["ports"].empty()) description.update(Json(description["ports"].front()));
+  return description;
+}
+
 Json describe_service(const Agent& agent, const ProtectedService& service,
                       const GuardServiceStatus& guard) {
   const GuardServiceSettings& settings = service.get_config().guard;
@@ -79,6 +95,7 @@ Json describe_service(const Agent& agent, const ProtectedService& service,
   const std::string listener_error = find_service_listener_fault(service, guard);
   Json description{
       {"name", settings.name},
+      {"data_path", to_string(settings.data_path)},
       {"listen", to_string(settings.listen)},
       {"protocol", to_string(settings.protocol)},
       {"mode", to_string(settings.mode)},
@@ -126,6 +143,7 @@ Json describe_service(const Agent& agent, const ProtectedService& service,
                         {"monitor_version", describe_version(start->monitor_version)},
                         {"pid", start->process_id}});
   }
+  if (settings.data_path == DataPath::Kernel) description.update(describe_attachment(service));
   return description;
 }
 
@@ -318,7 +336,9 @@ std::vector<std::string> list_service_warnings(const Agent& agent, const Protect
               service.get_reverifier().describe_stalled_check());
   add_warning("crashed without an alert",
               agent.get_incidents().get_unexplained_crash(service.get_config().name));
-  add_warning("serves no client", find_service_listener_fault(service, guard));
+  add_warning(service.get_config().guard.data_path == DataPath::Kernel ? "is not guarded"
+                                                                       : "serves no client",
+              find_service_listener_fault(service, guard));
   std::ranges::move(service.get_screening().list_warnings(guard), std::back_inserter(warnings));
   return warnings;
 }

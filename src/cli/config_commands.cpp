@@ -33,16 +33,20 @@ Result<> check_config(const CheckOptions& options) {
                                  config.services.size());
   for (const ServiceConfig& service : config.services) {
     const GuardServiceSettings& guard = service.guard;
+    const std::string listen = guard.listen.port == 0 ? "" : to_string(guard.listen);
+    const std::string location = service.target.is_set()
+                                     ? service.target.unit + service.target.cgroup
+                                     : fmt::format("{} {}", to_string(guard.protocol), listen);
     services.push_back({{"name", service.name},
+                        {"data_path", to_string(guard.data_path)},
                         {"protocol", to_string(guard.protocol)},
-                        {"listen", to_string(guard.listen)},
+                        {"listen", listen},
                         {"framing", to_string(guard.framing)},
                         {"mode", to_string(guard.mode)},
                         {"gate_policy", to_string(guard.gate_policy)}});
     text +=
-        fmt::format("  {}: {} {}, framing={}, mode={}, gate_policy={}\n", service.name,
-                    to_string(guard.protocol), to_string(guard.listen), to_string(guard.framing),
-                    to_string(guard.mode), to_string(guard.gate_policy));
+        fmt::format("  {}: {}, framing={}, mode={}, gate_policy={}\n", service.name, location,
+                    to_string(guard.framing), to_string(guard.mode), to_string(guard.gate_policy));
   }
   if (options.is_json) {
     print_json({{"valid", true}, {"services", services}});

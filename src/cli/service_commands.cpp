@@ -32,6 +32,7 @@ Result<> list_services(const AgentCommandOptions& options) {
     print_table(services, {{"NAME", "name"},
                            {"LISTEN", "listen"},
                            {"PROTOCOL", "protocol"},
+                           {"DATA PATH", "data_path"},
                            {"MODE", "mode"},
                            {"RUNNING", "running"},
                            {"CAN VERIFY", "can_verify"},
@@ -66,7 +67,8 @@ Result<nlohmann::json> request_restart(const ServiceOptions& options) {
   TOCSIN_ASSIGN_OR_RETURN(status, query_agent(options, {{"command", "status"}}));
   for (const nlohmann::json& service : status.at("services")) {
     const nlohmann::json process_id = service.value("pid", nlohmann::json());
-    if (options.is_forced || service.at("name") != options.service || !process_id.is_number())
+    if (options.is_forced || service.at("name") != options.service || !process_id.is_number() ||
+        service.value("data_path", "") == "kernel")
       continue;
     TOCSIN_ASSIGN_OR_RETURN(is_restarted, restart_service_unit(process_id.get<int>()));
     if (is_restarted) return nlohmann::json{{"service", options.service}};

@@ -35,6 +35,7 @@ void print_status(const nlohmann::json& status) {
     fmt::print("\n");
     std::vector<TextField> fields = {{"Service", "name"},
                                      {"  Listen", "listen"},
+                                     {"  Data path", "data_path"},
                                      {"  Mode", "mode"},
                                      {"  Running", "running"},
                                      {"  Can verify", "can_verify"},

@@ -49,6 +49,10 @@ void validate_service_is_unique(TableReader& reader, const ServiceConfig& servic
       reader.report_error("name", "another service has this name");
       continue;
     }
+    if (service.target.is_set() && service.target == other_service.target) {
+      reader.report_error(service.target.unit.empty() ? "cgroup" : "unit",
+                          fmt::format("service \"{}\" already protects it", other_service.name));
+    }
     for (const ServicePort& port : list_service_ports(other_service)) {
       check_port(port, fmt::format("service \"{}\"", other_service.name));
     }
@@ -71,6 +75,7 @@ void read_config(TableReader& reader, Config& config) {
     reader.report_error("guard_socket", "this operating system has no detached guard");
   config.supervisor_socket_directory = kDefaultSupervisorSocketDirectory;
   reader.read_parsed("supervisor_socket_directory", config.supervisor_socket_directory, parse_path);
+  reader.read_parsed("loader_socket", config.loader_socket, parse_path);
   reader.read_table("overlay",
                     [&](TableReader& table) { read_overlay_settings(table, config.overlay); });
   reader.read_table("metrics", [&](TableReader& table) {

@@ -18,6 +18,21 @@
 namespace tocsin {
 
 inline constexpr std::string_view kDefaultConfigPath = "/etc/tocsin/tocsin.toml";
+inline constexpr std::string_view kDefaultLoaderSocketPath = "/run/tocsin-loader/loader.sock";
+
+// Where a service runs that the agent does not start. At most one member is not empty.
+struct AttachmentTarget {
+  std::string unit;
+  std::string cgroup;
+
+  [[nodiscard]] bool is_set() const { return !unit.empty() || !cgroup.empty(); }
+  bool operator==(const AttachmentTarget&) const = default;
+};
+
+// A name without the suffix .service or .scope gets the former.
+[[nodiscard]] inline std::string complete_unit_name(const std::string& name) {
+  return name.ends_with(".service") || name.ends_with(".scope") ? name : name + ".service";
+}
 
 // One [[service]] table, divided by the module that uses each setting.
 struct ServiceConfig {
@@ -28,6 +43,9 @@ struct ServiceConfig {
   DetectorSettings detector;
   CallPolicySettings call_policy;
   std::size_t max_worker_count = 0;  // Zero selects the worker pool's default.
+  // These two need DataPath::Kernel.
+  AttachmentTarget target;
+  std::size_t capture_bytes = std::size_t{2} << 20;
 
   bool operator==(const ServiceConfig&) const = default;
 };
@@ -45,6 +63,7 @@ struct Config {
   Path control_socket;
   std::optional<Path> guard_socket;  // Of a guard in its own unit. Without it the agent spawns one.
   Path supervisor_socket_directory;
+  Path loader_socket{kDefaultLoaderSocketPath};
   overlay::Settings overlay;
   Endpoint metrics_listen{"127.0.0.1", 17399};  // For `tocsin metrics serve`.
   std::vector<ServiceConfig> services;

@@ -18,8 +18,14 @@ std::vector<std::string> list_private_paths(const Config& config) {
                              get_supervisor_socket_path(config.supervisor_socket_directory, "")});
   if (config.guard_socket) paths.push_back(*config.guard_socket);
   for (const ServiceConfig& service : config.services) {
-    if (!service.supervisor.command.empty()) continue;
+    if (!service.supervisor.command.empty() || service.target.is_set()) continue;
     paths.push_back(get_supervisor_socket_path(config.supervisor_socket_directory, service.name));
+  }
+  // The loader keeps its socket, its pins and the observers' sockets in this directory.
+  if (std::ranges::any_of(config.services, [](const ServiceConfig& service) {
+        return service.guard.data_path == DataPath::Kernel;
+      })) {
+    paths.push_back(config.loader_socket.parent_path());
   }
   std::vector<std::string> names(paths.size());
   std::ranges::transform(paths, names.begin(), [](const Path& path) { return path.string(); });

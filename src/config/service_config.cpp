@@ -1,6 +1,7 @@
 #include "config/service_config.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "alert/alert.h"
 
@@ -44,6 +45,26 @@ Result<std::string> parse_environment_variable(std::string_view text) {
 
 Result<Endpoint> parse_ipv4_endpoint(std::string_view text) {
   return text.starts_with('[') ? make_error("expected an IPv4 address") : parse_endpoint(text);
+}
+
+Result<std::string> parse_unit_name(std::string_view text) {
+  // systemd.unit(5)
+  constexpr std::size_t kMaxLength = 255;
+  const auto is_allowed = [](unsigned char character) {
+    return std::isalnum(character) != 0 ||
+           std::string_view(":-_.\\@").find(static_cast<char>(character)) != std::string_view::npos;
+  };
+  if (!text.empty() && text.size() <= kMaxLength && std::ranges::all_of(text, is_allowed))
+    return complete_unit_name(std::string(text));
+  return make_error(R"(expected the name of a systemd unit, such as "redis-server.service")");
+}
+
+Result<std::string> parse_cgroup_directory(std::string_view text) {
+  if (!text.starts_with('/'))
+    return make_error(R"(expected an absolute path, such as "/sys/fs/cgroup/some/directory")");
+  return parse_text(text).map([](const std::string& path) {
+    return (Path(path) / "").lexically_normal().parent_path().generic_string();
+  });
 }
 
 // For the first listener, whose keys are in the service's own table, and for the others.
@@ -169,8 +190,9 @@ void validate_command(TableReader& reader, const SupervisorSettings& settings) {
   const auto& command = settings.command;
   if (command.empty()) {
     if (!settings.backend && settings.service_port == 0) {
-      reader.report_error("command",
-                          "a service needs `command`, or `backend` if `tocsin exec` starts it");
+      reader.report_error(
+          "command",
+          "a service needs `unit`, `cgroup` or `command`, or `backend` if `tocsin exec` starts it");
     }
     for (const char* key : {"working_directory", "environment"}) {
       if (reader.has_key(key)) {
@@ -210,12 +232,76 @@ void validate_listeners(TableReader& reader, const ServiceConfig& service) {
   }
 }
 
+void read_attachment_keys(TableReader& reader, ServiceConfig& service) {
+  constexpr std::size_t kMinCaptureBytes = std::size_t{128} << 10;
+  constexpr std::size_t kMaxCaptureBytes = std::size_t{64} << 20;
+  reader.read_parsed("unit", service.target.unit, parse_unit_name);
+  reader.read_parsed("cgroup", service.target.cgroup, parse_cgroup_directory);
+  const bool has_target = reader.has_key("unit") || reader.has_key("cgroup");
+  if (has_target) service.guard.data_path = DataPath::Kernel;
+  if (!has_target || reader.has_key("listener")) reader.require_keys({"listen"});
+  reader.read_parsed("data_path", service.guard.data_path, parse_data_path);
+  reader.read_integer("capture_bytes", service.capture_bytes, kMinCaptureBytes, kMaxCaptureBytes);
+  if (!std::has_single_bit(service.capture_bytes))
+    reader.report_error("capture_bytes", "expected a power of two");
+  if (service.guard.data_path == DataPath::Kernel) return;
+  for (const char* key : {"unit", "cgroup", "capture_bytes"}) {
+    if (reader.has_key(key)) reader.report_error(key, R"(requires data_path="kernel")");
+  }
+}
+
+// An attached service keeps its ports, so those of its listeners are its own.
+void complete_attached_service(TableReader& reader, ServiceConfig& service) {
+  SupervisorSettings& settings = service.supervisor;
+  const auto refuse_keys = [&](std::initializer_list<const char*> keys, std::string_view reason) {
+    for (const char* key : keys) {
+      if (reader.has_key(key)) reader.report_error(key, reason);
+    }
+  };
+  if (reader.has_key("unit") + reader.has_key("cgroup") + !settings.command.empty() != 1)
+    reader.report_table_error(fmt::format(
+        R"(service "{}": data_path="kernel" needs exactly one of `unit`, `cgroup` and `command`)",
+        service.name));
+  refuse_keys({"backend", "service_port", "user"}, R"(does not apply to data_path="kernel")");
+  if (service.target.is_set())
+    refuse_keys({"working_directory", "environment", "stop_timeout"}, "requires `command`");
+  if (!reader.has_key("listen")) refuse_keys({"protocol"}, "requires `listen`");
+  if (!settings.command.empty() && settings.command.front().empty())
+    reader.report_error("command", "the program name is empty");
+  settings.service_port = service.guard.listen.port;
+  for (const ListenerSettings& listener : service.guard.extra_listeners) {
+    if (listener.backend_port != 0)
+      reader.report_error("listener", R"(backend_port does not apply to data_path="kernel")");
+    settings.replica.extra_listeners.push_back(
+        {listener.protocol, listener.listen.port, listener.uses_tls});
+  }
+}
+
+void complete_proxied_service(ServiceConfig& service) {
+  for (const ListenerSettings& listener : service.guard.extra_listeners) {
+    service.supervisor.replica.extra_listeners.push_back(
+        {listener.protocol, listener.backend_port, listener.uses_tls, listener.service_port});
+  }
+  service.supervisor.expects_proxy_header = sends_proxy_header(service.guard);
+  const bool has_ipv6_listener = std::ranges::any_of(
+      list_service_ports(service),
+      [](const ServicePort& port) { return port.endpoint.address.find(':') != std::string::npos; });
+  service.supervisor.accepts_ipv6_clients =
+      service.guard.client_address == ClientAddressMode::Transparent &&
+      (!service.guard.trusted_proxies.empty() || has_ipv6_listener);
+  service.supervisor.has_only_ipv4_listeners =
+      service.supervisor.accepts_ipv6_clients && !has_ipv6_listener;
+  service.supervisor.translates_packet_info =
+      service.guard.client_address == ClientAddressMode::Transparent &&
+      std::ranges::count(list_service_ports(service), Protocol::Udp, &ServicePort::protocol) != 0;
+}
+
 void validate_service(TableReader& reader, const ServiceConfig& service) {
   if (const Result<> result = validate_guard_settings(service.guard); !result) {
     reader.report_table_error(
         fmt::format("service \"{}\": {}", service.name, result.error().message));
   }
-  validate_command(reader, service.supervisor);
+  if (service.guard.data_path == DataPath::Proxy) validate_command(reader, service.supervisor);
   validate_listeners(reader, service);
   const auto& backend = service.supervisor.backend;
   if (backend && !is_loopback(*backend)) {
@@ -246,6 +332,7 @@ std::vector<ServicePort> list_service_ports(const ServiceConfig& service) {
   for (const ListenerSettings& listener : guard.extra_listeners) {
     const std::uint16_t port = listener.backend_port != 0 ? listener.backend_port : backend.port;
     ports.push_back({"listener.listen", listener.protocol, listener.listen});
+    if (guard.data_path == DataPath::Kernel) continue;
     // A further address of an earlier listener shares its back end.
     if (listener.backend_port == 0 && listener.protocol == guard.protocol &&
         listener.listen.port == guard.listen.port)
@@ -268,8 +355,9 @@ bool are_ports_conflicting(const ServicePort& left, const ServicePort& right) {
 
 ServiceConfig read_service_config(TableReader& reader) {
   ServiceConfig service;
-  reader.require_keys({"name", "listen"});
+  reader.require_keys({"name"});
   reader.read_parsed("name", service.name, parse_service_name);
+  read_attachment_keys(reader, service);
   read_guard_settings(reader, service.guard);
   read_supervisor_settings(reader, service.supervisor);
   service.detector.shadow_cpu_share = std::clamp(service.guard.shadow_share, 0.01, 0.5);
@@ -279,22 +367,11 @@ ServiceConfig read_service_config(TableReader& reader) {
   service.guard.name = service.name;
   service.supervisor.name = service.name;
   service.supervisor.protocol = service.guard.protocol;
-  for (const ListenerSettings& listener : service.guard.extra_listeners) {
-    service.supervisor.replica.extra_listeners.push_back(
-        {listener.protocol, listener.backend_port, listener.uses_tls, listener.service_port});
+  if (service.guard.data_path == DataPath::Kernel) {
+    complete_attached_service(reader, service);
+  } else {
+    complete_proxied_service(service);
   }
-  service.supervisor.expects_proxy_header = sends_proxy_header(service.guard);
-  const bool has_ipv6_listener = std::ranges::any_of(
-      list_service_ports(service),
-      [](const ServicePort& port) { return port.endpoint.address.find(':') != std::string::npos; });
-  service.supervisor.accepts_ipv6_clients =
-      service.guard.client_address == ClientAddressMode::Transparent &&
-      (!service.guard.trusted_proxies.empty() || has_ipv6_listener);
-  service.supervisor.has_only_ipv4_listeners =
-      service.supervisor.accepts_ipv6_clients && !has_ipv6_listener;
-  service.supervisor.translates_packet_info =
-      service.guard.client_address == ClientAddressMode::Transparent &&
-      std::ranges::count(list_service_ports(service), Protocol::Udp, &ServicePort::protocol) != 0;
   if (!reader.has_errors()) {
     validate_service(reader, service);
   }

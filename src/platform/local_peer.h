@@ -14,7 +14,8 @@ class LocalPeerInspector {
   LocalPeerInspector();
 
   // True if the process that connected or listened has ended, or if it is in a PID namespace below
-  // the caller's and not known to be untraced. Always false on Windows.
+  // the caller's and not known to be untraced and outside a service's cgroup. Always false on
+  // Windows.
   [[nodiscard]] bool is_isolated_service(int socket) const;
 
  private:

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <memory>
 #include <string>
 
 #include "execution_filter/execution_filter.h"
@@ -46,6 +47,9 @@ class ServiceController {
 
   // Applies to stops that begin later. The service runs on.
   virtual void set_stop_timeout(Duration timeout) = 0;
+  // An execution filter ends the process that it stops, so an enforced service must be restarted.
+  // A controller that always restarts its service ignores this.
+  virtual void set_enforced(bool /*is_enforced*/) {}
   // If is_forced, the service is killed at once, for example because an exploit reached it.
   // Returns false if the request cannot be made now.
   virtual bool restart_service(bool is_forced = false) = 0;
@@ -66,6 +70,12 @@ class ExecutionFilterInstaller {
   // Null until the service cannot run without those filters. Then: the exceptions, with reasons.
   // The agent opens the gate for a new start only while this is not null.
   [[nodiscard]] virtual const std::map<BugId, std::string>* get_filter_failures() const = 0;
+};
+
+struct LiveService {
+  std::shared_ptr<ServiceObserver> observer;
+  std::shared_ptr<ExecutionFilterInstaller> filters;
+  std::shared_ptr<ServiceController> controller;
 };
 
 }  // namespace tocsin

@@ -105,6 +105,45 @@ TEST(Config, names_file_line_key_and_value_of_invalid_setting) {
   }
 }
 
+TEST(Config, attaches_a_unit_or_cgroup_without_further_keys) {
+  const Config config = require_value(parse_with_host_keys(
+      kServiceHeader + "unit = 'manifest@east'\n" +
+      "[[service]]\nname = 'other'\ncgroup = '/sys/fs/cgroup//depot/./other/'\n"));
+  EXPECT_EQ(config.services.at(0).target, AttachmentTarget{"manifest@east.service"});
+  EXPECT_EQ(config.services.at(1).target.cgroup, "/sys/fs/cgroup/depot/other");
+  for (const ServiceConfig& service : config.services) {
+    EXPECT_EQ(service.guard.data_path, DataPath::Kernel);
+    EXPECT_EQ(service.supervisor.service_port, 0);
+  }
+}
+
+TEST(Config, gives_a_command_on_the_kernel_path_the_public_port) {
+  const Config config = require_value(parse_with_host_keys(kService + "data_path = 'kernel'\n"));
+  EXPECT_EQ(config.services.at(0).supervisor.service_port, 7000);
+  EXPECT_FALSE(config.services.at(0).target.is_set());
+}
+
+TEST(Config, refuses_invalid_attachments) {
+  const std::string unit = kServiceHeader + "unit = 'manifest'\n";
+  const std::vector<std::pair<std::string, std::string>> cases = {
+      {unit + "cgroup = '/sys/fs/cgroup/a'", "exactly one of"},
+      {unit + kListen + kCommand, "exactly one of"},
+      {kServiceHeader + kListen + "data_path = 'kernel'", "exactly one of"},
+      {kServiceHeader + kCommand + "data_path = 'kernel'", "service.listen is missing"},
+      {unit + "data_path = 'proxy'", "requires data_path=\"kernel\""},
+      {unit + "backend = '127.0.0.1:7001'", "does not apply to data_path"},
+      {unit + "stop_timeout = '1s'", "requires `command`"},
+      {unit + "protocol = 'udp'", "requires `listen`"},
+      {unit + "capture_bytes = 200000", "a power of two"},
+      {unit + "[[service]]\nname = 'other'\nunit = 'manifest.service'", "already protects it"},
+      {kServiceHeader + "unit = '../manifest'", "the name of a systemd unit"},
+      {kServiceHeader + "unit = ''", "the name of a systemd unit"},
+      {kServiceHeader + "cgroup = 'depot'", "an absolute path"}};
+  for (const auto& [text, expected_error] : cases) {
+    EXPECT_TRUE(has_error(parse_with_host_keys(text), expected_error)) << text;
+  }
+}
+
 TEST(Config, refuses_invalid_combinations) {
   const std::vector<std::pair<std::string, std::string>> cases = {
       {kServiceHeader + kCommand, "service.listen is missing"},

@@ -5,6 +5,7 @@ No unit starts unless a test starts it.
 """
 
 import contextlib
+import ctypes
 import subprocess
 import tempfile
 from pathlib import Path
@@ -36,10 +37,40 @@ echo ready
 exec env -i container=test /lib/systemd/systemd --unit=test.target </dev/null >/dev/null
 """
 
+CLONE_NEWNET = 0x40000000
+
+
+def join_network(namespace_file):
+    assert ctypes.CDLL(None).setns(namespace_file.fileno(), CLONE_NEWNET) == 0
+
 
 class SystemdHost(PackagedHost):
     def start_unit(self, name):
         self.run_shell(f"systemctl daemon-reload; systemctl start {name}")
+
+    def get_main_pid(self, unit):
+        return int(self.run_shell(f"systemctl show -P MainPID {unit}").stdout)
+
+    def describe_run(self, unit):
+        """Return a text that changes with any restart or reload of the unit."""
+        return self.run_shell(f"systemctl show -p MainPID,InvocationID,ExecReload {unit}").stdout
+
+    def wait_until_unloaded(self):
+        """Wait until no kernel program is pinned and no observer runs."""
+        script = "cat /proc/mounts; ps -eo comm"
+        names = {"bpf", "tocsin-observer"}
+        wait_until(lambda: not names & set(self.run_shell(script).stdout.split()))
+
+    @contextlib.contextmanager
+    def enter_network(self):
+        """Sockets that this thread creates meanwhile belong to the host."""
+        path = f"/proc/{self.init_pid}/ns/net"
+        with open("/proc/thread-self/ns/net") as own, open(path) as other:
+            join_network(other)
+            try:
+                yield
+            finally:
+                join_network(own)
 
     def write_file(self, path, text):
         target = self.root / path.lstrip("/")
@@ -90,3 +121,47 @@ def create_systemd_host(package_path, scratch_directory):
                     print(host.run_shell("journalctl -n 60 -o cat", check=False).stdout)
             finally:
                 process.kill()
+
+
+def connect_hosts(hosts):
+    """Give each host the interface fleet0 and the address 10.99.0.N, on the first one's bridge."""
+    hosts[0].run_shell("ip link add bridge0 up type bridge")
+    for number, host in enumerate(hosts, 1):
+        link = f"link add port{number} up master bridge0 type veth"
+        peer = f"peer name fleet0 netns {host.init_pid}"
+        with hosts[0].enter_network():
+            subprocess.run(["ip", *link.split(), *peer.split()], check=True)
+        host.run_shell(f"ip address add 10.99.0.{number}/24 dev fleet0; ip link set fleet0 up")
+
+
+def enrol_hosts(hosts):
+    """Replace the hosts' rosters by one that lists them all, signed by the first one's operator."""
+    rows = [
+        f"dock-{number},Hull,10.99.0.{number},{host.run('key', 'show').stdout.strip()}"
+        for number, host in enumerate(hosts, 1)
+    ]
+    hosts[0].write_file("/run/fleet.csv", "\n".join(["name,site,address,key", *rows]))
+    hosts[0].run_shell(
+        """tocsin roster build /run/fleet.csv -o /run/fleet.json
+        tocsin roster sign /run/fleet.json --key /run/operator.key -o /run/fleet.signed"""
+    )
+    roster = (hosts[0].root / "run/fleet.signed").read_bytes()
+    config = hosts[0].config_path.read_text()
+    for host in hosts:
+        host.config_path.write_text(config)
+        (host.root / "run/fleet.signed").write_bytes(roster)
+        host.run_shell("rm -f /var/lib/tocsin/roster.signed; tocsin roster apply /run/fleet.signed")
+
+
+@contextlib.contextmanager
+def create_systemd_fleet(package_path, scratch_directory, host_count):
+    """Yield connected hosts with a common roster. Their agents have not started."""
+    with contextlib.ExitStack() as stack:
+        hosts = []
+        for index in range(host_count):
+            directory = scratch_directory / f"host-{index}"
+            directory.mkdir()
+            hosts.append(stack.enter_context(create_systemd_host(package_path, directory)))
+        connect_hosts(hosts)
+        enrol_hosts(hosts)
+        yield hosts

@@ -1,4 +1,4 @@
-"""`tocsin service adopt` on Debian's stock units, under systemd."""
+"""`tocsin service adopt` attaches to running units under systemd, and restarts none."""
 
 import os
 
@@ -18,6 +18,14 @@ REQUESTS_BY_UNIT = {
     "smbd": (f"{ON_CLIENT} smbclient -N -p 445 -L {SERVER_ADDRESS}", "IPC$"),
     "dnsmasq": (f"{ON_CLIENT} dig +tcp @{SERVER_ADDRESS} version.bind CH TXT", "dnsmasq-"),
 }
+STORE_SOURCE = """
+import socket
+listener = socket.create_server(("127.0.0.1", 7000))
+while True:
+    with listener.accept()[0] as client:
+        client.recv(64)
+        client.sendall(b"ok")
+"""
 
 
 @pytest.fixture
@@ -27,50 +35,163 @@ def host(package_path, tmp_path):
         yield systemd_host
 
 
-@pytest.mark.parametrize("unit", REQUESTS_BY_UNIT)
-def test_unit_is_shown_adopted_and_restored(host, unit):
+def send_request(host, text, timeout_seconds=20):
+    script = f"exec 3<>/dev/tcp/127.0.0.1/7000; printf {text} >&3; cat <&3"
+    return host.run_shell(f"timeout {timeout_seconds} bash -c '{script}'", check=False).stdout
+
+
+def start_store(host, settings="", source=STORE_SOURCE):
+    host.write_file("/opt/server.py", source)
+    unit = f"[Service]\nUser=www-data\nExecStart=/usr/bin/python3 /opt/server.py\n{settings}\n"
+    host.write_file("/etc/systemd/system/store.service", unit)
+    host.start_unit("store")
+    wait_until(lambda: send_request(host, "ping"))
+
+
+def adopt_store(host, *options, **unit_options):
+    start_store(host, **unit_options)
+    host.run("service", "adopt", "store", "--apply", *options)
+
+
+def start_stock_unit(host, unit):
     command, expected_text = REQUESTS_BY_UNIT[unit]
     host.start_unit(unit)
     wait_until(lambda: expected_text in host.run_shell(command, check=False).stdout)
-    original_config = host.config_path.read_text()
+
+
+@pytest.mark.parametrize("unit", REQUESTS_BY_UNIT)
+def test_unit_is_shown_adopted_and_restored(host, unit):
+    command, expected_text = REQUESTS_BY_UNIT[unit]
+    start_stock_unit(host, unit)
+    original_config, original_run = host.config_path.read_text(), host.describe_run(unit)
     assert 'mode = "observe"' in host.query("service", "adopt", unit)["service_table"]
     assert host.config_path.read_text() == original_config
 
-    host.run("service", "adopt", unit, "--apply")
+    assert host.query("service", "adopt", unit, "--apply")["changed"]
+    assert not host.query("service", "adopt", unit, "--apply")["changed"]
     assert expected_text in host.run_shell(command).stdout
-    assert host.get_service_status()["guard"]["frame_count"] > 0
-    assert "already runs" in host.run("service", "adopt", unit, "--apply", check=False).stderr
+    status = host.get_service_status()
+    assert (status["data_path"], status["unit"]) == ("kernel", f"{unit}.service")
+    assert status["ports"] and status["guard"]["input_bytes"] > 0
+    assert "tocsin" not in host.run_shell(f"systemctl cat {unit}").stdout
     if unit == "nginx":
         assert CLIENT_ADDRESS in host.run_shell("tail -1 /var/log/nginx/access.log").stdout
         assert "/var/www/html" in host.run("service", "test", unit, check=False).stderr
+        build_id = status["build_id"]
         host.run_shell("""sed -i 's|^files = .|&"/var/www/html",|' /etc/tocsin/tocsin.toml""")
         host.run("config", "reload")
+        wait_until(lambda: host.get_service_status()["build_id"] != build_id)
     host.run("service", "test", unit)
     if unit == "smbd":  # Its helpers exceed the default limits only under load.
         assert 'replay_cpu_limit = "5s"\nreplay_timeout = "15s"' in host.config_path.read_text()
 
-    host.run("service", "adopt", unit, "--undo")
-    wait_until(lambda: expected_text in host.run_shell(command, check=False).stdout)
+    for _ in range(2):
+        host.run("service", "adopt", unit, "--undo")
+    assert expected_text in host.run_shell(command).stdout
     assert host.config_path.read_text() == original_config
-    assert "tocsin" not in host.run_shell(f"systemctl cat {unit}").stdout
+    assert host.describe_run(unit) == original_run
+    host.wait_until_unloaded()
 
 
-def test_adoption_is_undone_if_the_service_does_not_start(host):
-    drop_in = "[Service]\nRestart=no\nInaccessiblePaths=/usr/lib/tocsin\n"
-    host.write_file("/etc/systemd/system/memcached.service.d/local.conf", drop_in)
-    host.start_unit("memcached")
-    command, expected_text = REQUESTS_BY_UNIT["memcached"]
-    wait_until(lambda: expected_text in host.run_shell(command, check=False).stdout)
-    assert "is undone" in host.run("service", "adopt", "memcached", "--apply", check=False).stderr
-    wait_until(lambda: expected_text in host.run_shell(command, check=False).stdout)
-    assert host.get_status()["services"] == []
+def test_enforce_mode_adds_only_a_restart_after_a_crash(host):
+    adopt_store(host, "--mode", "enforce")
+    for _ in range(7):  # The default start limit is 5.
+        process_id = host.get_main_pid("store")
+        host.run_shell(f"kill -SEGV {process_id}")
+        wait_until(lambda: host.get_main_pid("store") not in (0, process_id))
+        wait_until(lambda: send_request(host, "ping"))
+    assert "tocsin" not in host.run_shell("systemctl show -P After,Wants,Requires store").stdout
+
+    run = host.describe_run("store")
+    host.run_shell("sed -i 's/^mode = .*/mode = \"observe\"/' /etc/tocsin/tocsin.toml")
+    host.run("config", "reload")
+    wait_until(lambda: "tocsin" not in host.run_shell("systemctl cat store").stdout)
+    assert host.describe_run("store") == run
+
+
+def test_undo_opens_the_gate_without_an_agent(host):
+    adopt_store(host, "--mode", "enforce")
+    run = host.describe_run("store")
+    host.run_shell("systemctl stop tocsin tocsin-guard tocsin-loader")
+    wait_until(lambda: not send_request(host, "ping", timeout_seconds=0.5))
+    host.run("service", "adopt", "store", "--undo")
+    assert send_request(host, "ping") == "ok"
+    assert host.describe_run("store") == run
+    assert "tocsin" not in host.run_shell("systemctl cat store").stdout
+
+
+def test_agent_detaches_a_unit_that_was_removed_during_its_absence(host):
+    original_config = host.config_path.read_text()
+    adopt_store(host, "--mode", "enforce")
+    host.run_shell("systemctl stop tocsin")
+    host.config_path.write_text(original_config)
+    host.start_unit("tocsin")
+    host.wait_until_unloaded()
+    assert send_request(host, "ping") == "ok"
+
+
+def test_removal_of_the_package_leaves_the_unit_serving(host):
+    adopt_store(host, "--mode", "enforce")
+    run = host.describe_run("store")
+    host.run_shell("dpkg --no-triggers --purge tocsin")
+    assert send_request(host, "ping") == "ok"
+    assert host.describe_run("store") == run
+    assert "tocsin" not in host.run_shell("ps -eo comm; systemctl cat store").stdout
+    host.wait_until_unloaded()
+
+
+@pytest.mark.parametrize("user", ["root", "tocsin"])
+@pytest.mark.parametrize("options", ["", "--force"])
+def test_service_restart_goes_through_systemd(host, user, options):
+    adopt_store(host)
+    process_id = host.get_main_pid("store")
+    host.run_shell(f"runuser -u {user} -- tocsin service restart store {options}")
+    wait_until(lambda: host.get_main_pid("store") not in (0, process_id))
+    wait_until(lambda: host.get_service_status()["pid"] == host.get_main_pid("store"))
+
+
+def test_unit_is_attached_before_its_first_start(host):
+    start_store(host, "Slice=depot-store.slice")
+    host.run_shell("systemctl stop store")
+    host.add_service(name="store", unit="store")
+    host.run("config", "reload")
+    assert not host.get_service_status()["running"]
+    host.start_unit("store")
+    host.wait_until_serving()
+    assert host.get_service_status()["ports"] == [{"protocol": "tcp", "listen": "127.0.0.1:7000"}]
+
+
+@pytest.mark.parametrize(
+    "settings",
+    [
+        "[Unit]\nDefaultDependencies=no\nBefore=sysinit.target",
+        "[Unit]\nBefore=network.target",
+        "User=\nDynamicUser=yes",
+    ],
+    ids=["sysinit", "network", "dynamic-user"],
+)
+def test_unit_needs_no_dependency_on_the_agent(host, settings):
+    adopt_store(host, settings=settings)
+    host.run_shell("systemctl stop store tocsin tocsin-guard tocsin-loader; systemctl start store")
+    wait_until(lambda: send_request(host, "ping"))
+    host.start_unit("tocsin")
+    host.wait_until_serving()
+
+
+def test_adoption_is_undone_if_the_unit_cannot_be_observed(host):
+    start_store(host)
+    original_config = host.config_path.read_text()
+    host.run_shell("rm /usr/lib/tocsin/tocsin-observer")
+    error = host.run("service", "adopt", "store", "--apply", check=False).stderr
+    assert "tocsin-observer" in error and "is undone" in error
+    assert host.config_path.read_text() == original_config
+    assert send_request(host, "ping") == "ok"
+    host.wait_until_unloaded()
 
 
 def test_undo_gives_no_settings_to_another_service(host):
     for unit in ("redis-server", "memcached"):
-        host.start_unit(unit)
-        command, expected_text = REQUESTS_BY_UNIT[unit]
-        wait_until(lambda: expected_text in host.run_shell(command, check=False).stdout)
+        start_stock_unit(host, unit)
         host.run("service", "adopt", unit, "--apply")
     host.append_config('probe_request = "version"\n')
     text = host.config_path.read_text()
@@ -78,136 +199,84 @@ def test_undo_gives_no_settings_to_another_service(host):
     assert host.config_path.read_text() == text
 
 
-def test_unsuitable_units_are_refused(host):
-    host.start_unit("nginx")
-    for arguments, reason in [
-        (["memcached"], "no running process"),
-        (["systemd-journald"], "TriggeredBy"),
-        (["nginx", "--port", "81"], "listener_count=0"),
-        (["nginx", "--allow", "depot", "--apply"], "allow"),
-        (["nginx", "--undo"], "has no table"),
-    ]:
-        assert reason in host.run("service", "adopt", *arguments, check=False).stderr
-
-
-def test_adoption_opens_no_loopback_socket_to_remote_clients(host):
-    listeners = "listener 1883 127.0.0.1\nlistener 1883 ::\n"
-    host.write_file("/etc/mosquitto/mosquitto.conf", listeners)
-    host.start_unit("mosquitto")
-    result = host.run("service", "adopt", "mosquitto", check=False)
-    assert "remote IPv4 clients would reach tcp 127.0.0.1:1883" in result.stderr
-
-
-def test_adoption_opens_no_socket_to_clients_of_other_addresses(host):
-    listeners = f"listener 1883 {SERVER_ADDRESS}\nlistener 1883 ::\n"
-    host.write_file("/etc/mosquitto/mosquitto.conf", listeners)
-    host.start_unit("mosquitto")
-    result = host.run("service", "adopt", "mosquitto", check=False)
-    assert f"would reach tcp {SERVER_ADDRESS}:1883" in result.stderr
-
-
-def test_two_address_families_share_a_second_port(host):
-    addresses = [(address, port) for port in (1883, 1884) for address in ("127.0.0.1", "::1")]
-    listeners = "".join(f"listener {port} {address}\n" for address, port in addresses)
-    host.write_file("/etc/mosquitto/mosquitto.conf", f"allow_anonymous true\n{listeners}")
-    host.start_unit("mosquitto")
-    host.run_shell("timeout --signal=KILL 50 tocsin service adopt mosquitto --apply")
-    for address, port in addresses:
-        host.run_shell(f"mosquitto_pub -h {address} -p {port} -t depot -m parcel -q 1")
-
-
-def test_socket_of_one_interface_is_not_opened_to_others(host):
-    script = """
-import socket, time
-server = socket.socket()
-server.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, b"lo")
-server.bind(("", 7000))
-server.listen()
-time.sleep(600)
+@pytest.mark.parametrize("next_line", ["[[service]]", "# END tocsin service adopt store.service"])
+def test_undo_keeps_other_tables_between_its_comments(host, next_line):
+    adopt_store(host)
+    tables = """# The second service.
+[[service]]
+name = "other"
+listen = "127.0.0.1:7001"
+command = ["/usr/bin/python3", "-m", "http.server", "-b", "127.0.0.1", "{port}"]
+[service.replica]
+files = ["/etc/hosts"]
 """
-    host.write_file("/opt/server.py", script)
-    unit = "[Service]\nExecStart=/usr/bin/python3 /opt/server.py\n"
-    host.write_file("/etc/systemd/system/local.service", unit)
-    host.start_unit("local")
-    wait_until(lambda: ":7000" in host.run_shell("ss -Hltn").stdout)
-    assert "interface=lo" in host.run("service", "adopt", "local", check=False).stderr
-
-
-def test_adopted_nginx_upgrades_its_binary(host):
-    host.start_unit("nginx")
-    host.run("service", "adopt", "nginx", "--apply")
-    old_pid = host.run_shell("cat /run/nginx.pid").stdout
-    host.run_shell(f"kill -USR2 {old_pid}")
-    script = "cat /run/nginx.pid; grep emerg /var/log/nginx/error.log"
-    wait_until(lambda: host.run_shell(script, check=False).stdout not in ("", old_pid))
-    assert "emerg" not in host.run_shell(script, check=False).stdout
-    assert "</html>" in host.run_shell(REQUESTS_BY_UNIT["nginx"][0]).stdout
-
-
-def test_missing_ipv6_rule_is_a_listener_error(host):
-    host.start_unit("nginx")
-    host.run("service", "adopt", "nginx", "--apply")
-    host.run_shell("ip -6 rule flush table 17400")
-    assert "replies from ::1" in host.get_service_status()["listener_error"]
-
-
-FORKING_SERVER = """
-import os, socket, time
-listener = socket.create_server(("127.0.0.1", 7000))
-while True:
-    with listener.accept()[0] as client:
-        if client.recv(64) == b"job" and os.fork() == 0:
-            os.closerange(3, 64)
-            time.sleep(600)
-        client.sendall(b"ok")
-"""
-
-
-def start_forking_server(host, settings):
-    host.write_file("/opt/server.py", FORKING_SERVER)
-    unit = f"[Service]\nExecStart=/usr/bin/python3 /opt/server.py\n{settings}\n"
-    host.write_file("/etc/systemd/system/local.service", unit)
-    host.start_unit("local")
+    head, _, tail = host.config_path.read_text().rpartition(next_line)
+    host.config_path.write_text(head + tables + next_line + tail)
+    host.run("config", "reload")
+    host.run("service", "adopt", "store", "--undo")
+    assert tables in host.config_path.read_text()
+    assert "store.service" not in host.config_path.read_text()
+    assert [service["name"] for service in host.query("service", "list")] == ["other"]
     wait_until(lambda: send_request(host, "ping"))
 
 
-def send_request(host, text):
-    script = f"exec 3<>/dev/tcp/127.0.0.1/7000; printf {text} >&3; cat <&3"
-    return host.run_shell(f"timeout 20 bash -c '{script}'", check=False).stdout
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="see Known issues in README.md")
-def test_unit_that_precedes_the_network_target_starts_at_boot(host):
-    units = "local.service tocsin.service tocsin-guard.service network.target"
-    start_forking_server(host, "[Unit]\nBefore=network.target")
-    host.run("service", "adopt", "local", "--apply")
-    for unit in units.split():
-        host.run_shell(f"systemctl stop {unit}")
-    host.write_file("/etc/systemd/system/boot.target", f"[Unit]\nWants={units}\nAfter={units}\n")
-    host.start_unit("boot.target")
-    assert host.run_shell(f"systemctl is-active {units}").stdout.split() == ["active"] * 4
-    wait_until(lambda: send_request(host, "ping"))
-
-
-@pytest.mark.parametrize("target", ["sysinit.target", "network.target"])
-def test_unit_that_precedes_the_agent_is_refused(host, target):
-    start_forking_server(host, f"[Unit]\nDefaultDependencies=no\nBefore={target}")
-    assert "before tocsin.service" in host.run("service", "adopt", "local", check=False).stderr
-
-
-def test_second_adoption_omits_the_supervisor_of_a_remaining_job(host):
-    start_forking_server(host, "KillMode=process")
-    expected_table = host.query("service", "adopt", "local")["service_table"]
-    host.run("service", "adopt", "local", "--apply")
-    assert send_request(host, "job") == "ok"
-    host.run("service", "adopt", "local", "--undo")
-    wait_until(lambda: send_request(host, "ping"))
-    assert host.query("service", "adopt", "local")["service_table"] == expected_table
+def test_undo_deletes_no_other_table_in_place_of_its_own(host):
+    adopt_store(host)
+    text = host.config_path.read_text()
+    head, tail = text[: text.rindex("[[service]]")], text[text.index("# END tocsin") :]
+    table = '[[service]]\nname = "other"\nunit = "memcached.service"\n'
+    host.config_path.write_text(head + table + tail)
+    result = host.run("service", "adopt", "store", "--undo", check=False)
+    assert table in host.config_path.read_text()
+    assert "move other tables below" in result.stderr
 
 
 def test_helper_in_a_shared_directory_adds_only_itself(host):
     host.run_shell("cp /bin/sleep /usr/libexec/helper")
     command = "/sbin/start-stop-daemon --start --background --exec /usr/libexec/helper -- 600"
-    start_forking_server(host, f"ExecStartPost={command}")
+    start_store(host, f"ExecStartPost={command}")
     wait_until(lambda: "helper" in host.run_shell("ps -eo comm").stdout.split())
-    assert '"/usr/libexec/helper"' in host.query("service", "adopt", "local")["service_table"]
+    assert '"/usr/libexec/helper"' in host.query("service", "adopt", "store")["service_table"]
+
+
+def test_unsuitable_requests_are_refused(host):
+    host.start_unit("nginx")
+    original_config = host.config_path.read_text()
+    for arguments, reason in [
+        (["memcached"], "no running process"),
+        (["absent"], "not-found"),
+        (["tocsin"], "Tocsin itself"),
+        (["nginx", "--allow", "depot"], "allow"),
+        (["nginx", "--name", "a b"], "name"),
+    ]:
+        assert reason in host.run("service", "adopt", *arguments, "--apply", check=False).stderr
+    assert host.config_path.read_text() == original_config
+
+
+# It sends DHCPDISCOVER and waits for the offer.
+DHCP_CLIENT_SOURCE = r"""
+import socket, struct
+client = socket.socket(type=socket.SOCK_DGRAM)
+client.setsockopt(socket.SOL_SOCKET, socket.SO_BROADCAST, 1)
+client.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, b"client0")
+client.bind(("", 68))
+client.settimeout(2)
+header = struct.pack("!BBBBIHH16x16s192x", 1, 1, 6, 0, 77, 0, 0x8000, b"\2\0\0\0\0\1")
+client.sendto(header + b"c\x82Sc\x35\1\1\xff" + bytes(60), ("255.255.255.255", 67))
+client.recv(1024)
+"""
+
+
+def test_dnsmasq_still_offers_addresses(host):
+    host.write_file("/opt/client.py", DHCP_CLIENT_SOURCE)
+    configuration = "no-resolv\nno-ping\ndhcp-range=192.0.2.50,192.0.2.99\n"
+    host.write_file("/etc/dnsmasq.d/depot", configuration)
+    host.start_unit("dnsmasq")
+    command = f"{ON_CLIENT} python3 /opt/client.py"
+    wait_until(lambda: host.run_shell(command, check=False).returncode == 0)
+    host.run("service", "adopt", "dnsmasq", "--apply")
+    for _ in range(3):
+        host.run_shell(command)
+    query = f"{ON_CLIENT} dig @{SERVER_ADDRESS} version.bind CH TXT"
+    assert "dnsmasq-" in host.run_shell(query).stdout
+    assert host.get_service_status()["guard"]["input_bytes"] > 0

@@ -1,13 +1,13 @@
-"""A unit behaves after `tocsin service adopt` as it did before."""
+"""A unit behaves under `tocsin exec` as it did before."""
 
 import os
-import tomllib
 
 import pytest
 
 from harness.cluster import wait_until
 from tests.system.packaged_host import CLIENT_ADDRESS, ON_CLIENT, SERVER_ADDRESS
 from tests.system.systemd_host import create_systemd_host
+from tests.system.wrapped_units import wrap_unit
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="the units run as several users")
 
@@ -53,9 +53,9 @@ def start_store(host, settings, source=SERVER_SOURCE, address="127.0.0.1"):
     wait_until(lambda: send_request(host, "ping", address))
 
 
-def adopt_store(host, *options, address="127.0.0.1"):
-    host.run("service", "adopt", "store", "--apply", *options)
-    wait_until(lambda: send_request(host, "ping", address))
+def adopt_store(host):
+    wrap_unit(host, "store")
+    wait_until(lambda: send_request(host, "ping"))
 
 
 @pytest.mark.parametrize(
@@ -66,33 +66,11 @@ def test_allow_list_passes_the_stop_command(host, listen_address, stop_address):
     settings = f"{START_COMMAND} {listen_address} 7000\n{stop_command}"
     start_store(host, settings, address=stop_address)
     assert send_request(host, "first", SERVER_ADDRESS, ON_CLIENT) == "ok"
-    host.run("service", "adopt", "store", "--apply", "--allow", f"{CLIENT_ADDRESS}/32")
+    wrap_unit(host, "store", allow=[f"{CLIENT_ADDRESS}/32"])
     wait_until(lambda: send_request(host, "ping", SERVER_ADDRESS, ON_CLIENT))
     assert send_request(host, ",second", SERVER_ADDRESS, ON_CLIENT) == "ok"
     host.run_shell("systemctl restart store")
     assert host.run_shell("cat /var/lib/store/records").stdout == "first,second"
-
-
-@pytest.mark.parametrize("next_line", ["[[service]]", "# END tocsin service adopt store.service"])
-def test_undo_keeps_other_tables_between_its_comments(host, next_line):
-    start_store(host, f"{START_COMMAND} 127.0.0.1 7000")
-    adopt_store(host)
-    tables = """# The second service.
-[[service]]
-name = "other"
-listen = "127.0.0.1:7001"
-command = ["/usr/bin/python3", "-m", "http.server", "-b", "127.0.0.1", "{port}"]
-[service.replica]
-files = ["/etc/hosts"]
-"""
-    head, _, tail = host.config_path.read_text().rpartition(next_line)
-    host.config_path.write_text(head + tables + next_line + tail)
-    host.run("config", "reload")
-    host.run("service", "adopt", "store", "--undo")
-    assert tables in host.config_path.read_text()
-    assert "store.service" not in host.config_path.read_text()
-    assert [service["name"] for service in host.query("service", "list")] == ["other"]
-    wait_until(lambda: send_request(host, "ping"))
 
 
 def test_undo_deletes_no_other_table_in_place_of_its_own(host):
@@ -140,69 +118,6 @@ def test_service_and_replica_keep_the_port_placeholder(host, settings):
     host.run("service", "test", "store", "--recent")
 
 
-# It sends DHCPDISCOVER and waits for the offer.
-DHCP_CLIENT_SOURCE = r"""
-import socket, struct
-client = socket.socket(type=socket.SOCK_DGRAM)
-client.setsockopt(socket.SOL_SOCKET, socket.SO_BROADCAST, 1)
-client.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, b"client0")
-client.bind(("", 68))
-client.settimeout(2)
-header = struct.pack("!BBBBIHH16x16s192x", 1, 1, 6, 0, 77, 0, 0x8000, b"\2\0\0\0\0\1")
-client.sendto(header + b"c\x82Sc\x35\1\1\xff" + bytes(60), ("255.255.255.255", 67))
-client.recv(1024)
-"""
-
-
-def test_dnsmasq_still_offers_addresses(host):
-    host.write_file("/opt/client.py", DHCP_CLIENT_SOURCE)
-    configuration = "no-resolv\nno-ping\ndhcp-range=192.0.2.50,192.0.2.99\n"
-    host.write_file("/etc/dnsmasq.d/depot", configuration)
-    host.start_unit("dnsmasq")
-    command = f"{ON_CLIENT} python3 /opt/client.py"
-    wait_until(lambda: host.run_shell(command, check=False).returncode == 0)
-    assert ":67 stays unguarded" in host.run("service", "adopt", "dnsmasq", "--apply").stdout
-    for _ in range(3):
-        host.run_shell(command)
-    query = f"{ON_CLIENT} dig @{SERVER_ADDRESS} version.bind CH TXT"
-    assert "dnsmasq-" in host.run_shell(query).stdout
-    assert host.get_service_status()["guard"]["frame_count"] > 0
-
-
-@pytest.mark.parametrize("ports", [[0], [50051], [0, 50051]], ids=str)
-def test_only_a_port_that_the_kernel_chooses_stays_unguarded(host, ports):
-    source = f"import socket\nothers = [socket.create_server(('', port)) for port in {ports}]"
-    start_store(host, f"{START_COMMAND} 0.0.0.0 7000", source + SERVER_SOURCE)
-    adopt_store(host)
-    (table,) = tomllib.loads(host.config_path.read_text())["service"]
-    assert table["service_port"] == 7000
-    guarded_ports = [listener["service_port"] for listener in table.get("listener", [])]
-    assert guarded_ports == [port for port in ports if port != 0]
-    host.run_shell("systemctl restart store")
-    wait_until(lambda: send_request(host, "ping"))
-
-
-@pytest.mark.parametrize(
-    "settings",
-    [
-        pytest.param("ExecStartPre=/bin/sleep 3\nExecStart=/bin/sleep infinity", id="slow"),
-        pytest.param(
-            "ExecStart=/bin/bash -ec 'sleep 0.3; printf ping >/dev/tcp/127.0.0.1/7000; sleep inf'\n"
-            "Restart=always\nRestartSec=3",
-            id="retrying",
-        ),
-    ],
-)
-def test_dependent_unit_outlasts_the_probe_of_a_port(host, settings):
-    source = "import socket, time\ntime.sleep(1)\nother = socket.create_server(('', 50051))"
-    start_store(host, f"{START_COMMAND} 0.0.0.0 7000", source + SERVER_SOURCE)
-    unit = f"[Unit]\nRequires=store.service\nAfter=store.service\n[Service]\n{settings}\n"
-    host.write_file("/etc/systemd/system/worker.service", unit)
-    host.start_unit("worker")
-    adopt_store(host)
-    wait_until(lambda: host.run_shell("systemctl is-active worker", check=False).returncode == 0)
-
-
 @pytest.mark.xfail(raises=AssertionError, reason="see Known issues in README.md")
 def test_main_port_is_served_after_the_removal_of_another(host):
     source = "import socket\nother = socket.create_server(('127.0.0.1', 7001))"
@@ -211,3 +126,44 @@ def test_main_port_is_served_after_the_removal_of_another(host):
     host.write_file("/opt/server.py", SERVER_SOURCE)
     host.run_shell("systemctl restart store")
     assert any(send_request(host, "ping") for _ in range(3))
+
+
+def test_two_address_families_share_a_second_port(host):
+    addresses = [(address, port) for port in (1883, 1884) for address in ("127.0.0.1", "::1")]
+    listeners = "".join(f"listener {port} {address}\n" for address, port in addresses)
+    host.write_file("/etc/mosquitto/mosquitto.conf", f"allow_anonymous true\n{listeners}")
+    host.start_unit("mosquitto")
+    wait_until(lambda: host.run_shell("ss -Hltn").stdout.count(":188") == 4)
+    wrap_unit(host, "mosquitto")
+    for address, port in addresses:
+        host.run_shell(f"mosquitto_pub -h {address} -p {port} -t depot -m parcel -q 1")
+
+
+def test_adopted_nginx_upgrades_its_binary(host):
+    host.start_unit("nginx")
+    wrap_unit(host, "nginx")
+    old_pid = host.run_shell("cat /run/nginx.pid").stdout
+    host.run_shell(f"kill -USR2 {old_pid}")
+    script = "cat /run/nginx.pid; grep emerg /var/log/nginx/error.log"
+    wait_until(lambda: host.run_shell(script, check=False).stdout not in ("", old_pid))
+    assert "emerg" not in host.run_shell(script, check=False).stdout
+    assert "</html>" in host.run_shell(f"{ON_CLIENT} curl -s {SERVER_ADDRESS}").stdout
+
+
+def test_missing_ipv6_rule_is_a_listener_error(host):
+    host.start_unit("nginx")
+    wrap_unit(host, "nginx")
+    host.run_shell("ip -6 rule flush table 17400")
+    assert "replies from ::1" in host.get_service_status()["listener_error"]
+
+
+def test_wrapped_unit_is_attached_after_its_undo(host):
+    start_store(host, f"{START_COMMAND} 127.0.0.1 7000")
+    adopt_store(host)
+    result = host.run("service", "adopt", "store", "--apply", check=False)
+    assert "already runs under `tocsin exec`" in result.stderr
+    host.run("service", "adopt", "store", "--undo")
+    wait_until(lambda: send_request(host, "ping"))
+    assert "tocsin" not in host.run_shell("systemctl cat store").stdout
+    host.run("service", "adopt", "store", "--apply")
+    assert host.get_service_status()["data_path"] == "kernel"

@@ -7,6 +7,7 @@ import pytest
 from harness.cluster import wait_until
 from tests.system.packaged_host import CLIENT_ADDRESS, ON_CLIENT, SERVER_ADDRESS
 from tests.system.systemd_host import create_systemd_host
+from tests.system.wrapped_units import wrap_unit
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="the units run as several users")
 
@@ -78,7 +79,7 @@ def adopt_server(host, addresses):
     for address in CLIENT_ADDRESSES_BY_SERVER:
         wait_until(lambda: run_client(host, address).returncode == 0)
 
-    host.run("service", "adopt", "mirror", "--apply")
+    wrap_unit(host, "mirror")
     host.wait_until_serving()
 
 

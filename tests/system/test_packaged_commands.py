@@ -6,6 +6,7 @@ import pytest
 
 from harness.cluster import wait_until
 from tests.system.systemd_host import create_systemd_host
+from tests.system.wrapped_units import wrap_unit
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="the units run as several users")
 FREIGHT_PATH = "/usr/lib/tocsin/toys/freightd"
@@ -46,7 +47,7 @@ def test_restart_of_a_stopped_unit_fails(host):
     host.write_file("/etc/systemd/system/freight.service", unit)
     host.start_unit("freight")
     wait_until(lambda: ":7000" in host.run_shell("ss -ltn").stdout)
-    host.run("service", "adopt", "freight", "--apply")
+    wrap_unit(host, "freight")
     host.run_shell("systemctl stop freight")
     host.wait_for_status(lambda status: not status["serving"])
     result = host.run("service", "restart", "freight", check=False)

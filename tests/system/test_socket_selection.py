@@ -7,6 +7,7 @@ import pytest
 from harness.cluster import TIMEOUT_SECONDS, wait_until
 from tests.system.packaged_host import ON_CLIENT, SERVER_ADDRESS
 from tests.system.systemd_host import create_systemd_host
+from tests.system.wrapped_units import wrap_unit
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="the units run as several users")
 
@@ -64,7 +65,7 @@ for address in sys.argv[2:]:
     client.sendto(b"?", (address, 7000))
     print(client.recv(64).decode())
 """
-ADOPTION_OPTIONS = {"transparent": [], "plain": ["--allow", "0.0.0.0/0", "--allow", "::/0"]}
+ALLOWED_NETWORKS = {"transparent": [], "plain": ["0.0.0.0/0", "::/0"]}
 
 
 def fetch_replies(host, address, timeout_seconds=TIMEOUT_SECONDS):
@@ -84,7 +85,7 @@ def restart_server(host, names):
     host.wait_until_serving()
 
 
-@pytest.fixture(params=ADOPTION_OPTIONS)
+@pytest.fixture(params=ALLOWED_NETWORKS)
 def mode(request):
     return request.param
 
@@ -100,7 +101,7 @@ def host(package_path, tmp_path, mode):
         systemd_host.write_file("/etc/systemd/system/sites.service", unit)
         systemd_host.start_unit("sites tocsin")
         wait_until(lambda: len(fetch_replies(systemd_host, SERVER_ADDRESS, 1)) == 2)
-        systemd_host.run("service", "adopt", "sites", "--apply", *ADOPTION_OPTIONS[mode])
+        wrap_unit(systemd_host, "sites", allow=ALLOWED_NETWORKS[mode])
         yield systemd_host
 
 

@@ -6,6 +6,7 @@ import pytest
 
 from harness.cluster import wait_until
 from tests.system.systemd_host import create_systemd_host
+from tests.system.wrapped_units import wrap_unit
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="the units run as several users")
 
@@ -62,7 +63,7 @@ def write_record_and_close_gate(host, stop_command, gate_policy="hold"):
     host.write_file("/etc/systemd/system/store.service", f"{UNIT}ExecStop={stop_command}\n")
     host.start_unit("store tocsin")
     wait_until(lambda: send_request(host, "ping"))
-    host.run("service", "adopt", "store", "--apply")
+    wrap_unit(host, "store")
     host.run_shell(f"""sed -i '/^mode/c gate_policy = "{gate_policy}"' /etc/tocsin/tocsin.toml""")
     host.run("config", "reload")
     wait_until(lambda: send_request(host, "ping"))

@@ -1,4 +1,4 @@
-"""A unit behaves the same under systemd before and after `tocsin service adopt`."""
+"""A unit behaves the same under systemd with and without `tocsin exec`."""
 
 import os
 import signal
@@ -8,6 +8,7 @@ import pytest
 
 from harness.cluster import wait_until
 from tests.system.systemd_host import create_systemd_host
+from tests.system.wrapped_units import wrap_unit
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="the units run as several users")
 
@@ -82,7 +83,7 @@ def test_adoption_changes_nothing_that_the_service_or_systemd_observes(host, kin
     start_store(host, kind)
     expected = record_lifecycle(host)
     start_store(host, kind)
-    host.run("service", "adopt", "store", "--apply")
+    wrap_unit(host, "store")
     wait_until(lambda: run_command(host, "ping"))
     assert record_lifecycle(host) == expected
 
@@ -92,7 +93,7 @@ def test_service_restart_leaves_the_unit_active(host, user):
     start_store(host, "notify")
     drop_in = "[Service]\nExecStop=/bin/touch /var/lib/store/stopped\n"
     host.write_file("/etc/systemd/system/store.service.d/stop.conf", drop_in)
-    host.run("service", "adopt", "store", "--apply")
+    wrap_unit(host, "store")
     old_pid = run_command(host, "ping")
     host.run_shell("rm -f /var/lib/store/log /var/lib/store/stopped")
     host.run_shell(f"runuser -u {user} tocsin service restart store")
@@ -212,7 +213,7 @@ ctypes.CDLL("libsystemd.so.0").sd_notify(0, b"MAINPID=%d" % pid)
     host.write_file("/etc/systemd/system/store.service", UNIT_TEXT + settings)
     host.start_unit("store tocsin")
     wait_until(lambda: run_command(host, "ping"))
-    host.run("service", "adopt", "store", "--apply")
+    wrap_unit(host, "store")
     assert "ActiveState=active" in read_state(host)
 
 
@@ -267,7 +268,7 @@ def test_adoption_keeps_the_notify_access(host, access, expected_status):
     drop_in = f"[Service]\nNotifyAccess={access}\n"
     host.write_file("/etc/systemd/system/store.service.d/access.conf", drop_in)
     start_store(host, "notify")
-    host.run("service", "adopt", "store", "--apply")
+    wrap_unit(host, "store")
     wait_until(lambda: run_command(host, "notify"))
     wait_until(lambda: host.run_shell("systemctl show -P StatusErrno store").stdout.strip() == "1")
     assert host.run_shell("systemctl show -P StatusText store").stdout.strip() == expected_status
@@ -332,28 +333,29 @@ def test_client_that_arrives_with_such_a_signal_needs_no_agent(host):
     assert run_command(host, "ping")
 
 
-def test_adoption_starts_the_units_that_its_stop_has_ended(host):
+def test_undo_starts_the_units_that_its_stop_has_ended(host):
     start_store(host, "simple")
     dependencies = {"app": "Requires=store", "job": "PartOf=app", "idle": "Requires=store"}
     for name, dependency in dependencies.items():
         text = f"[Unit]\n{dependency}.service\n[Service]\nExecStart=/bin/sleep 600\n"
         host.write_file(f"/etc/systemd/system/{name}.service", text)
+    wrap_unit(host, "store")
     host.start_unit("app job")
-    host.run("service", "adopt", "store", "--apply")
+    host.run("service", "adopt", "store", "--undo")
     states = host.run_shell("systemctl is-active store app job idle", check=False).stdout
     assert states.split() == ["active", "active", "active", "inactive"]
 
 
-def test_adoption_finishes_after_sigterm(host):
+def test_undo_finishes_after_sigterm(host):
     start_store(host, "simple")
+    wrap_unit(host, "store")
     host.write_file("/opt/interrupt.sh", "kill $(cat /run/adopt.pid); rm -f /run/adopt.pid\n")
     settings = "[Service]\nExecStopPost=+/bin/sh /opt/interrupt.sh\n"
-    host.run_shell("mkdir /etc/systemd/system/store.service.d")
     host.write_file("/etc/systemd/system/store.service.d/interrupt.conf", settings)
     host.run_shell("systemctl daemon-reload")
-    script = "echo $$ >/run/adopt.pid; exec tocsin service adopt store --apply"
+    script = "echo $$ >/run/adopt.pid; exec tocsin service adopt store --undo"
     assert host.run_shell(script, check=False).returncode == 0
-    assert run_command(host, "ping")
+    wait_until(lambda: run_command(host, "ping"))
 
 
 @pytest.mark.parametrize("old_version, is_restarted", [("0.3.0", True), ("0.4.0", False)])

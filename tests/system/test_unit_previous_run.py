@@ -11,6 +11,7 @@ from tests.system.freight import TRIGGER
 from tests.system.systemd_host import create_systemd_host
 from tests.system.test_packaged_commands import FREIGHT_PATH
 from tests.system.test_unit_writes import REQUEST_SCRIPT, adopt_store, read_state_file, send_request
+from tests.system.wrapped_units import wrap_unit
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="the units run as several users")
 
@@ -132,7 +133,7 @@ def test_worker_of_the_previous_run_gets_a_new_execution_filter(host):
     (host.root / "opt/trigger").write_bytes(TRIGGER)
     host.start_unit("freight tocsin")
     wait_until(lambda: ":7000" in host.run_shell("ss -ltn").stdout)
-    host.run("service", "adopt", "freight", "--apply")
+    wrap_unit(host, "freight")
     host.run_shell("""sed -i '/^mode = "observe"/d' /etc/tocsin/tocsin.toml""")
     host.run("config", "reload")
     host.wait_until_serving()

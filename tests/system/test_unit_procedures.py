@@ -195,12 +195,6 @@ def test_stop_command_reaches_the_service_during_the_undo_of_an_invalid_table(ho
     assert read_state_file(host) == "parcel"
 
 
-@pytest.mark.parametrize("timeout, expected_seconds", [("3725", 3725), ("infinity", 86400)])
-def test_adoption_keeps_a_long_stop_timeout(host, timeout, expected_seconds):
-    adopt_store(host, SHUTDOWN_SOURCE, f"TimeoutStopSec={timeout}")
-    assert f'stop_timeout = "{expected_seconds}s"' in host.config_path.read_text()
-
-
 def test_wrapper_may_withhold_sigterm_from_its_saving_server(host):
     host.write_file("/opt/start.sh", "trap : TERM; python3 /opt/server.py; exit")
     host.write_file("/opt/stop.sh", "printf shutdown >/dev/tcp/127.0.0.1/7000")

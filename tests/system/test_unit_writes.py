@@ -6,6 +6,7 @@ import pytest
 
 from harness.cluster import wait_until
 from tests.system.systemd_host import create_systemd_host
+from tests.system.wrapped_units import wrap_unit
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="the units run as several users")
 
@@ -161,7 +162,7 @@ def adopt_store(host, source, settings=""):
     host.write_file("/etc/systemd/system/store.service", f"{UNIT_TEXT}{settings}\n")
     host.start_unit("store tocsin")
     wait_until(lambda: send_request(host, "ping"))
-    host.run("service", "adopt", "store", "--apply")
+    wrap_unit(host, "store")
     main_pid = wait_until(lambda: send_request(host, "ping"))
     if "run_with_writer" in source:
         wait_until(lambda: read_state_file(host, "pids").startswith(f"{main_pid} "))
@@ -290,7 +291,7 @@ def test_apache_workers_do_not_delay_the_restart_until_stop_timeout(host, states
         return host.run_shell("curl -sm 5 127.0.0.1", check=False).stdout
 
     host.start_unit("apache2 tocsin")
-    host.run("service", "adopt", "apache2", "--apply")
+    wrap_unit(host, "apache2")
     host.run_shell("""sed -i '/^name = "apache2"/a stop_timeout = "600s"' /etc/tocsin/*.toml""")
     host.run("config", "reload")
     drop_in_path = "/etc/systemd/system/apache2.service.d/tocsin.conf"

@@ -9,6 +9,7 @@ import pytest
 
 from harness.cluster import wait_until
 from tests.system.systemd_host import create_systemd_host
+from tests.system.wrapped_units import wrap_unit
 
 # At a stop signal it runs WAKE_UP to interrupt its accept, and then saves its records. Each
 # client has a thread, because a gate can close between a client's connection and its request.
@@ -160,7 +161,7 @@ def test_wake_up_connection_passes_a_closed_gate(package_path, tmp_path, setting
         host.write_file("/etc/systemd/system/store.service", UNIT + setting)
         host.start_unit("store tocsin")
         wait_until(lambda: send_unit_request(host, "ping"))
-        host.run("service", "adopt", "store", "--apply")
+        wrap_unit(host, "store")
         host.run_shell("sed -i /^mode/d /etc/tocsin/tocsin.toml")
         host.run("config", "reload")
         wait_until(lambda: send_unit_request(host, "ping"))
@@ -182,7 +183,7 @@ def test_service_that_survives_sigterm_connects_to_the_guard_again(package_path,
         host.write_file("/etc/systemd/system/store.service", UNIT + settings)
         host.start_unit("tocsin store")
         wait_until(lambda: send_unit_request(host, "ping"))
-        host.run("service", "adopt", "store", "--apply")
+        wrap_unit(host, "store")
         text = re.sub("^stop_timeout.*\n", "", host.config_path.read_text(), flags=re.MULTILINE)
         text = text.replace("\nservice_port =", '\nstop_timeout = "2s"\nservice_port =')
         host.config_path.write_text(text)

@@ -1,219 +1,166 @@
 #include "adoption/linux/adoption.h"
 
-#include <sys/stat.h>
-#include <unistd.h>
+#include <fcntl.h>
+#include <sys/file.h>
 
 #include <algorithm>
 #include <csignal>
+#include <nlohmann/json.hpp>
 
-#include "adoption/linux/table_removal.h"
-#include "common/text.h"
-#include "config/config.h"
-#include "config/file_checks.h"
-#include "platform/child_process.h"
-#include "platform/linux/process/procfs.h"
+#include "adoption/linux/config_editing.h"
+#include "adoption/linux/replica_files.h"
+#include "adoption/linux/wrapped_unit.h"
+#include "loader/linux/control_group.h"
+#include "loader/linux/loader_client.h"
+#include "platform/linux/confinement/namespaces.h"
 
 namespace tocsin {
 namespace {
 
-namespace filesystem = std::filesystem;
-
-constexpr const char* kGuardUnit = "tocsin-guard.service";
-constexpr const char* kGuardDropIn = "tocsin-guard.service.d/transparent.conf";
-constexpr const char* kUnitDirectory = "/etc/systemd/system";
-
-std::string format_marker(std::string_view position, const std::string& unit_name) {
-  return fmt::format("\n# {} tocsin service adopt {}\n", position, unit_name);
+// JSON's strings and arrays of strings are also TOML's.
+std::string format_toml_value(const nlohmann::json& value) {
+  return value.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
 }
 
-Result<> write_drop_in(const Path& path, ByteView content) {
-  std::error_code ignored_error;  // The write reports a missing directory.
-  filesystem::create_directories(path.parent_path(), ignored_error);
-  TOCSIN_RETURN_IF_ERROR(write_file_atomically(path, content));
-  TOCSIN_RETURN_IF_ERROR(run_systemctl({"daemon-reload"}));
-  return {};
-}
-
-// Keeps the file's owner and mode.
-Result<> write_config(const Path& path, ByteView content) {
-  struct stat status {};
-  if (stat(path.c_str(), &status) != 0) return make_system_error("cannot read {}", path.native());
-  TOCSIN_RETURN_IF_ERROR(
-      write_file_atomically(filesystem::canonical(path), content, status.st_mode & 0777));
-  if (chown(path.c_str(), status.st_uid, status.st_gid) == 0) return {};
-  return make_system_error("cannot restore the owner of {}", path.native());
-}
-
-// The operator may be connected through the very service that restarts. An interrupted change would
-// leave a configuration that no reload accepts.
+// The operator may be connected through the very service that changes. An interrupted change could
+// leave a configuration that differs from the agent's.
 void ignore_stop_signals() {
   for (const int signal_number : {SIGHUP, SIGINT, SIGPIPE, SIGTERM})
     std::signal(signal_number, SIG_IGN);
 }
 
-Result<> enable_transparent_guard() {
-  TOCSIN_ASSIGN_OR_RETURN(
-      content, read_file(get_sibling_path("../../share/tocsin/examples/redis") / kGuardDropIn));
-  TOCSIN_RETURN_IF_ERROR(write_drop_in(Path(kUnitDirectory) / kGuardDropIn, content));
-  TOCSIN_RETURN_IF_ERROR(run_systemctl({"restart", kGuardUnit, "tocsin.service"}));
-  return {};
+// Serialises concurrent adoptions, each of which rewrites the whole file.
+Result<FileDescriptor> lock_config(const Path& config_path) {
+  const Path path = config_path.string() + ".lock";
+  FileDescriptor lock(open(path.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
+  if (lock.is_valid() && flock(lock.get(), LOCK_EX) == 0) return lock;
+  return make_system_error("cannot lock {}", path.native());
 }
 
-Result<> hand_over_ports(const AdoptionPlan& plan, const AdoptionContext& context) {
-  TOCSIN_RETURN_IF_ERROR(run_systemctl({"stop", "--", plan.unit_name}));
-  TOCSIN_RETURN_IF_ERROR(write_drop_in(get_drop_in_path(plan.unit_name), plan.drop_in));
-  TOCSIN_RETURN_IF_ERROR(context.reload_agent());
-  TOCSIN_RETURN_IF_ERROR(run_systemctl({"start", "--", plan.unit_name}));
-  return context.wait_until_running(plan.service_name);
+Result<> check_root(const std::string& unit_name) {
+  if (get_effective_identity().user_id == 0) return {};
+  return make_error("only root can adopt unit={}", escape_bytes(unit_name));
 }
 
-// As in a session of the unit's SSH server. The caller would then not outlive the unit's stop.
-bool is_supervised_by_unit(const std::string& unit_name) {
-  const int tracer_id = read_status_number(getpid(), "TracerPid");
-  const int main_id =
-      std::atoi(run_systemctl({"show", "--property=MainPID", "--value", "--", unit_name})
-                    .value_or("")
-                    .c_str());
-  return tracer_id != 0 &&
-         (main_id == tracer_id || main_id == read_status_number(tracer_id, "PPid"));
-}
-
-Result<> remove_settings(const std::string& unit_name, const AdoptionContext& context,
-                         ByteView config_text, ByteView original_config_text) {
-  TOCSIN_RETURN_IF_ERROR(write_config(context.config_path, config_text));
-  // While the guard holds the ports, the service could not start without it.
-  if (Result<> reloaded = context.reload_agent(); !reloaded) {
-    TOCSIN_RETURN_IF_ERROR(write_config(context.config_path, original_config_text));
-    return reloaded;
-  }
-  std::error_code ignored_error;  // The directory stays if it has other files.
-  filesystem::remove(get_drop_in_path(unit_name), ignored_error);
-  filesystem::remove(get_drop_in_path(unit_name).parent_path(), ignored_error);
-  TOCSIN_RETURN_IF_ERROR(run_systemctl({"daemon-reload"}));
-  return {};
-}
-
-// Returns "" if the drop-in file is missing or names no service.
-std::string read_service_name(const std::string& unit_name) {
-  for (const std::string& command :
-       parse_start_commands(read_file(get_drop_in_path(unit_name)).value_or(""))) {
-    const std::vector<std::string> words = split_words(command, " ");
-    const auto option = std::ranges::find(words, "--service");
-    if (words.end() - option > 1) return option[1];
-  }
-  return "";
-}
-
-// Removes the unit's markers and its table. Other tables between the markers stay.
-Result<std::string> remove_unit_table(const std::string& text, const std::string& unit_name,
-                                      const Path& config_path) {
-  const std::string begin_marker = format_marker("BEGIN", unit_name);
-  const std::string end_marker = format_marker("END", unit_name);
-  const std::size_t start = text.find(begin_marker);
-  const std::size_t end =
-      start == std::string::npos ? start : text.find(end_marker, start + begin_marker.size() - 1);
-  if (end == std::string::npos)
-    return make_error("{} has no table that `service adopt` wrote for unit={}",
-                      config_path.native(), unit_name);
-  const std::size_t offset = std::min(start + begin_marker.size(), end);
-  const std::string enclosed_text = text.substr(offset, end - offset);
-  std::vector<std::string> candidates = list_table_removals(enclosed_text);
-  const std::string service_name = read_service_name(unit_name);
-  const Result<Config> original = parse_config(text, config_path);
-  // The operator has deleted or renamed the unit's table, so any enclosed one may be another's.
-  if (!service_name.empty() && original && !get_service_config(*original, service_name))
-    std::erase_if(candidates, [&](const std::string& entry) { return entry != enclosed_text; });
-  for (std::string& candidate : candidates) {
-    if (!candidate.empty()) candidate = fmt::format("\n{}\n", candidate);
-    candidate = std::string(text).replace(start, end + end_marker.size() - start, candidate);
-  }
-  if (candidates.size() == 1) return candidates[0];
-  std::erase_if(candidates, [&](const std::string& candidate) {
-    const Result<Config> config = parse_config(candidate, config_path);
-    return !config || std::ranges::count(config->services, service_name, &ServiceConfig::name) > 0;
+Result<loader_wire::Response> check_unit(const Path& loader_socket, const std::string& unit_name) {
+  loader_wire::Request request;
+  request.set_action(loader_wire::Request::CHECK);
+  request.mutable_service()->set_name("adoption");
+  request.mutable_service()->set_unit(complete_unit_name(unit_name));
+  return call_loader(loader_socket, request).map([](const LoaderReply& reply) {
+    return reply.response;
   });
-  if (candidates.size() == 1) return candidates[0];
-  return make_error(
-      "{}: cannot identify the table of unit={}; restore its name if that has changed, and move "
-      "other tables below its END comment",
-      config_path.native(), unit_name);
+}
+
+const ServiceConfig* find_unit_service(const Config& config, const std::string& unit_name) {
+  const auto service = std::ranges::find(
+      config.services, unit_name, [](const ServiceConfig& entry) { return entry.target.unit; });
+  return service == config.services.end() ? nullptr : &*service;
+}
+
+std::string format_service_table(const AdoptionPlan& plan, const AdoptionChoices& choices,
+                                 const SessionFiles& files) {
+  std::string table = fmt::format(
+      "[[service]]\nname = {}\nunit = {}\nmode = \"{}\"\n", format_toml_value(plan.service_name),
+      format_toml_value(plan.unit_name), to_string(choices.mode.value_or(GuardMode::Observe)));
+  if (std::vector<std::string> networks = choices.allowed_networks; !networks.empty()) {
+    networks.insert(networks.end(), {"127.0.0.0/8", "::1/128"});
+    table += fmt::format("allow = {}\n", format_toml_value(networks));
+  }
+  table += fmt::format("\n[service.replica]\nfiles = {}\n", format_toml_value(files.paths));
+  // The live service starts its helpers once, and a replica in each replay.
+  if (files.has_helper_programs) table += "replay_cpu_limit = \"5s\"\nreplay_timeout = \"15s\"\n";
+  return table;
+}
+
+// Makes the agent and the loader follow the file, which has one attached service less.
+Result<> detach_removed_service(const AdoptionContext& context) {
+  if (context.is_agent_running()) TOCSIN_RETURN_IF_ERROR(context.reload_agent());
+  TOCSIN_ASSIGN_OR_RETURN(config, load_config(context.config_path));
+  if (may_have_attachments(config.loader_socket))
+    TOCSIN_RETURN_IF_ERROR(call_loader(config.loader_socket, make_detachment_request(config)));
+  return {};
 }
 
 }  // namespace
 
-Path get_drop_in_path(const std::string& unit_name) {
-  return Path(kUnitDirectory) / (unit_name + ".d") / "tocsin.conf";
-}
-
-bool is_guard_restart_required(const AdoptionPlan& plan) {
-  if (!plan.is_transparent) return false;
-  const std::string properties =
-      run_systemctl({"show", "--property=AmbientCapabilities,ExecStartPre", kGuardUnit})
-          .value_or("");
-  return properties.find("cap_net_raw") == std::string::npos ||
-         (plan.has_ipv6_listener && properties.find("ip -6 rule") == std::string::npos);
-}
-
-Result<std::string> prepare_adoption(const AdoptionPlan& plan, const AdoptionContext& context) {
-  if (const Path path = get_drop_in_path(plan.unit_name); filesystem::exists(path))
-    return make_error("{} exists already", path.native());
-  TOCSIN_ASSIGN_OR_RETURN(text, read_file(context.config_path));
-  text += format_marker("BEGIN", plan.unit_name) + plan.service_table +
-          format_marker("END", plan.unit_name);
-  TOCSIN_RETURN_IF_ERROR(parse_config(text, context.config_path));
-  TOCSIN_RETURN_IF_ERROR(context.reload_agent());  // Nothing stops unless the agent answers.
-  return text;
-}
-
-Result<> apply_adoption(const AdoptionPlan& plan, const AdoptionContext& context,
-                        const std::vector<std::string>& dependent_units) {
-  TOCSIN_ASSIGN_OR_RETURN(text, prepare_adoption(plan, context));
-  ignore_stop_signals();
-  if (is_guard_restart_required(plan)) TOCSIN_RETURN_IF_ERROR(enable_transparent_guard());
-  TOCSIN_RETURN_IF_ERROR(write_config(context.config_path, text));
-  const Result<> result = hand_over_ports(plan, context);
-  if (result) {
-    const Result<> started = start_units(dependent_units);
-    if (started) return {};
-    return make_error("unit={} is adopted, but {}", plan.unit_name, started.error().message);
+Result<AdoptionPlan> plan_adoption(const std::string& unit_name, const AdoptionChoices& choices,
+                                   const Path& config_path) {
+  TOCSIN_RETURN_IF_ERROR(check_root(unit_name));
+  TOCSIN_ASSIGN_OR_RETURN(config, load_config(config_path));
+  TOCSIN_ASSIGN_OR_RETURN(unit, check_unit(config.loader_socket, unit_name));
+  AdoptionPlan plan{unit.unit(), choices.service_name};
+  if (const ServiceConfig* service = find_unit_service(config, plan.unit_name)) {
+    if ((!plan.service_name.empty() && plan.service_name != service->name) ||
+        choices.mode.value_or(service->guard.mode) != service->guard.mode) {
+      return make_error(R"(unit={} is adopted with name="{}" and mode="{}"; edit its table in {})",
+                        plan.unit_name, service->name, to_string(service->guard.mode),
+                        config_path.native());
+    }
+    return AdoptionPlan{plan.unit_name, service->name};
   }
-  const Result<> undone =
-      undo_adoption(plan.unit_name, context).and_then([&] { return start_units(dependent_units); });
+  if (is_wrapped_unit(plan.unit_name))
+    return make_error("unit={} already runs under `tocsin exec`; use --undo first", plan.unit_name);
+  if (!has_cgroup_processes(unit.cgroup_directory())) {
+    return make_error(
+        "unit={} has no running process; start it, or name its instance (NAME@INSTANCE)",
+        plan.unit_name);
+  }
+  if (plan.service_name.empty()) {
+    plan.service_name =
+        plan.unit_name.substr(0, std::min(plan.unit_name.find('@'), plan.unit_name.rfind('.')));
+  }
+  plan.service_table = format_service_table(
+      plan, choices, find_session_files(plan.unit_name, unit.cgroup_directory()));
+  TOCSIN_ASSIGN_OR_RETURN(text, read_file(config_path));
+  TOCSIN_RETURN_IF_ERROR(
+      parse_config(append_unit_table(text, plan.unit_name, plan.service_table), config.path));
+  return plan;
+}
+
+Result<> apply_adoption(const AdoptionPlan& plan, const AdoptionContext& context) {
+  TOCSIN_ASSIGN_OR_RETURN(lock, lock_config(context.config_path));
+  TOCSIN_ASSIGN_OR_RETURN(text, read_file(context.config_path));
+  // Nothing is written unless the agent answers, and accepts the rest of the file.
+  TOCSIN_RETURN_IF_ERROR(context.reload_agent());
+  if (plan.service_table.empty() || has_unit_table(text, plan.unit_name)) return {};
+  ignore_stop_signals();
+  TOCSIN_RETURN_IF_ERROR(write_config(context.config_path,
+                                      append_unit_table(text, plan.unit_name, plan.service_table)));
+  const Result<> result = context.reload_agent().and_then(
+      [&] { return context.wait_until_attached(plan.service_name); });
+  if (result) return {};
+  const Result<> undone = write_config(context.config_path, text).and_then([&] {
+    return detach_removed_service(context);
+  });
   return make_error(
       "{}; {}", result.error().message,
       undone ? "the adoption is undone" : "undoing it failed too: " + undone.error().message);
 }
 
-Result<> undo_adoption(const std::string& unit_name, const AdoptionContext& context) {
-  TOCSIN_ASSIGN_OR_RETURN(original_text, read_file(context.config_path));
-  TOCSIN_ASSIGN_OR_RETURN(text, remove_unit_table(original_text, unit_name, context.config_path));
-  // Keys after the END comment belong to the removed table, and would pass to the preceding one.
-  const Result<Config> original = parse_config(original_text, context.config_path);
-  Result<Config> remainder = parse_config(text, context.config_path);
-  const auto is_unchanged = [&](const ServiceConfig& service) {
-    return std::ranges::count(original->services, service) > 0;
-  };
-  if (original && !(remainder && std::ranges::all_of(remainder->services, is_unchanged))) {
-    return make_error("{}: settings of unit={} follow its END comment; move them above it",
-                      context.config_path.native(), unit_name);
+Result<std::string> undo_adoption(const std::string& unit_name, const AdoptionContext& context) {
+  TOCSIN_RETURN_IF_ERROR(check_root(unit_name));
+  TOCSIN_ASSIGN_OR_RETURN(lock, lock_config(context.config_path));
+  TOCSIN_ASSIGN_OR_RETURN(text, read_file(context.config_path));
+  const Result<Config> config = parse_config(text, context.config_path);
+  // The unit may have been deleted. Only an alias needs systemd.
+  std::string name = complete_unit_name(unit_name);
+  if (!has_unit_table(text, name) && config) {
+    if (const auto unit = check_unit(config->loader_socket, name)) name = unit->unit();
   }
-  TOCSIN_RETURN_IF_ERROR(remainder);
-  TOCSIN_ASSIGN_OR_RETURN(dependent_units, list_dependent_units(unit_name));
   ignore_stop_signals();
-  // If the agent is away or may refuse the change, nothing stops before it has accepted that.
-  bool is_acceptable = context.reload_agent().has_value();
-  if (!is_acceptable && check_config_files(*remainder)) {  // The error may be in the removed table.
-    TOCSIN_RETURN_IF_ERROR(write_config(context.config_path, text));
-    is_acceptable = context.is_agent_running();
+  if (is_wrapped_unit(name)) return unwrap_unit(name, context).map([&] { return name; });
+
+  const ServiceConfig* const service = config ? find_unit_service(*config, name) : nullptr;
+  if (service != nullptr || has_unit_table(text, name)) {
+    TOCSIN_ASSIGN_OR_RETURN(new_text,
+                            remove_unit_table(text, name, service != nullptr ? service->name : "",
+                                              context.config_path));
+    TOCSIN_RETURN_IF_ERROR(write_config(context.config_path, new_text));
   }
-  const bool stops_first = is_acceptable && !is_supervised_by_unit(unit_name);
-  // ExecStop= may need the guard's listener to reach the service. The stop fails for a deleted
-  // unit.
-  if (stops_first) std::ignore = run_systemctl({"stop", "--", unit_name});
-  Result<> removed = remove_settings(unit_name, context, text, original_text);
-  if (!removed && !stops_first) return removed;
-  Result<> started = restart_unit(unit_name).and_then([&] { return start_units(dependent_units); });
-  return removed ? started : removed;
+  const Result<> result = detach_removed_service(context);
+  if (!result) TOCSIN_RETURN_IF_ERROR(write_config(context.config_path, text));
+  return result.map([&] { return name; });
 }
 
 }  // namespace tocsin

@@ -1,31 +1,42 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 
-#include "adoption/linux/adoption_plan.h"
+#include "config/config.h"
 
-// Applies and undoes adoptions. The service's table stands between two marker comments in the
-// configuration file, so the operator can edit it and still undo.
+// Attaches a running systemd unit by adding its table to the agent's configuration file, and undoes
+// that. Neither restarts the unit. All of it needs root.
 namespace tocsin {
 
 struct AdoptionContext {
   Path config_path;
   std::function<Result<>()> reload_agent;
-  std::function<Result<>(const std::string& service_name)> wait_until_running;
+  // Fails with the reason if the agent does not protect the service soon.
+  std::function<Result<>(const std::string& service_name)> wait_until_attached;
   std::function<bool()> is_agent_running;
 };
 
-[[nodiscard]] Path get_drop_in_path(const std::string& unit_name);
-// True if applying the plan must restart the guard, to give it CAP_NET_RAW and its routes.
-[[nodiscard]] bool is_guard_restart_required(const AdoptionPlan& plan);
+struct AdoptionChoices {
+  std::string service_name;       // Default: the unit's name without its instance.
+  std::optional<GuardMode> mode;  // Default: Observe.
+  std::vector<std::string> allowed_networks;
+};
 
-// Makes the checks that must pass before the unit stops. Returns the new configuration text.
-[[nodiscard]] Result<std::string> prepare_adoption(const AdoptionPlan& plan,
-                                                   const AdoptionContext& context);
-// Restarts the unit behind the guard. After a failure the unit runs as it did before.
-[[nodiscard]] Result<> apply_adoption(const AdoptionPlan& plan, const AdoptionContext& context,
-                                      const std::vector<std::string>& dependent_units);
-// Restarts the unit on its own ports. The guard keeps its drop-in file.
-[[nodiscard]] Result<> undo_adoption(const std::string& unit_name, const AdoptionContext& context);
+struct AdoptionPlan {
+  std::string unit_name;  // With its suffix, and without an alias.
+  std::string service_name;
+  std::string service_table;  // TOML. Empty if the configuration has the unit already.
+};
+
+// Changes nothing. Fails if the unit does not run, or this kernel cannot attach to it.
+[[nodiscard]] Result<AdoptionPlan> plan_adoption(const std::string& unit_name,
+                                                 const AdoptionChoices& choices,
+                                                 const Path& config_path);
+// Idempotent. After a failure the configuration is as it was.
+[[nodiscard]] Result<> apply_adoption(const AdoptionPlan& plan, const AdoptionContext& context);
+// Idempotent, and needs no agent. Returns the unit's full name, once nothing is attached to it.
+[[nodiscard]] Result<std::string> undo_adoption(const std::string& unit_name,
+                                                const AdoptionContext& context);
 
 }  // namespace tocsin

@@ -1,6 +1,6 @@
 #include "cli/service_unit.h"
 
-#include "adoption/linux/running_unit.h"
+#include "adoption/linux/wrapped_unit.h"
 #include "platform/linux/confinement/namespaces.h"
 
 namespace tocsin {

@@ -1,12 +1,12 @@
 """An adopted UDP service acknowledges records, but what it forwards from its socket is lost.
 
-Its sendto to a remote collector succeeds. A refused adoption keeps the promise.
+Its sendto to a remote collector succeeds.
 --control omits the adoption.
 """
 
 import time
 
-from operator_common import IS_CONTROL, run_reproduction, start_systemd_host, wait_until
+from operator_common import IS_CONTROL, run_reproduction, start_systemd_host, wait_until, wrap_unit
 
 RELAY = """
 import socket
@@ -45,9 +45,9 @@ def check_records(directory, exit_stack):
     host.start_unit("relay")
     wait_until(lambda: count_records(host)["collected"] == 10, 10)
     if not IS_CONTROL:
-        result = host.run("service", "adopt", "relay", "--apply", check=False)
+        wrap_unit(host, "relay")
         time.sleep(2)
-        print(f"adoption status={result.returncode} warnings={host.get_status().get('warnings')}")
+        print(f"warnings={host.get_status().get('warnings')}")
     return {"acknowledged": 10, "collected": 10}, count_records(host)
 
 

@@ -1,6 +1,6 @@
 """Shared set-up for scenarios that compare the unit "store" with and without Tocsin."""
 
-from operator_common import IS_CONTROL, start_systemd_host, wait_until
+from operator_common import IS_CONTROL, start_systemd_host, wait_until, wrap_unit
 
 UNIT_HEADER = """[Service]
 User=www-data
@@ -23,6 +23,6 @@ def start_store(directory, exit_stack, settings, files, is_adopted=not IS_CONTRO
     host.start_unit("store")
     wait_until(lambda: send_request(host, "ping"))
     if is_adopted:
-        host.run("service", "adopt", "store", "--apply")
+        wrap_unit(host, "store")
         wait_until(lambda: send_request(host, "ping"))
     return host

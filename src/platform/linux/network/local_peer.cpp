@@ -8,8 +8,10 @@
 #include <algorithm>
 #include <array>
 
+#include "platform/files.h"
 #include "platform/linux/network/service_socket.h"
 #include "platform/linux/process/procfs.h"
+#include "platform/linux/process/service_cgroup_name.h"
 
 namespace tocsin {
 namespace {
@@ -25,6 +27,11 @@ FileDescriptor open_peer_process(int socket, int process_id) {
   if (getsockopt(socket, SOL_SOCKET, kPeerPidfdOption, &descriptor, &length) == 0)
     return FileDescriptor(descriptor);
   return errno == ENOPROTOOPT ? open_process(process_id) : FileDescriptor();
+}
+
+bool is_in_service_cgroup(int process_id) {
+  const Result<Bytes> groups = read_file(fmt::format("/proc/{}/cgroup", process_id));
+  return !groups || groups->find(fmt::format("/{}", kServiceCgroupPrefix)) != Bytes::npos;
 }
 
 }  // namespace
@@ -53,7 +60,8 @@ bool LocalPeerInspector::is_isolated_service(int socket) const {
   if (!peer) return true;
   if (peer->process_id == 0) return false;  // It is outside the caller's PID namespace.
   const std::size_t count = count_namespaces(open_peer_process(socket, peer->process_id).get());
-  return count == 0 || (count > own_namespace_count_ && !is_untraced_process(peer->process_id));
+  return count == 0 || (count > own_namespace_count_ && (!is_untraced_process(peer->process_id) ||
+                                                         is_in_service_cgroup(peer->process_id)));
 }
 
 }  // namespace tocsin

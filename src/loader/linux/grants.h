@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "loader/loader.pb.h"
+#include "platform/files.h"
+
+namespace tocsin {
+
+// Says which user may protect which cgroup. Root may protect any. Another user needs a grant, which
+// names a configuration file that only root can change. That user may protect the units and cgroups
+// that the file lists, and the cgroups that it has created for its own commands.
+class Grants {
+ public:
+  // Each argument has the form USER=FILE.
+  [[nodiscard]] static Result<Grants> parse(const std::vector<std::string>& arguments);
+
+  [[nodiscard]] Result<> check_user(std::uint32_t user_id) const;
+  // Reads the file anew.
+  [[nodiscard]] Result<> check_service(std::uint32_t user_id,
+                                       const loader_wire::Service& service) const;
+
+ private:
+  std::map<std::uint32_t, Path> config_paths_;  // By user ID.
+};
+
+}  // namespace tocsin

@@ -1,0 +1,146 @@
+// tocsin-loader: the one privileged process of a machine. docs/attach.md describes it.
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <asio/signal_set.hpp>
+#include <thread>
+
+#include "config/config.h"
+#include "loader/linux/control_group.h"
+#include "loader/linux/loader_server.h"
+#include "platform/clock.h"
+#include "platform/linux/process/process_control.h"
+#include "platform/local_socket.h"
+
+namespace tocsin {
+namespace {
+
+constexpr Duration kLockPollInterval = std::chrono::milliseconds(5);
+constexpr Duration kLockTimeout = std::chrono::seconds(8);
+
+struct LoaderOptions {
+  std::string socket_path{kDefaultLoaderSocketPath};
+  std::string pin_directory;
+  std::string cgroup_root;
+  std::vector<std::string> grants;
+  bool is_background = false;
+  bool should_detach_all = false;
+};
+
+Result<LoaderDirectories> prepare_directories(const LoaderOptions& options) {
+  LoaderDirectories directories{std::filesystem::absolute(options.socket_path).parent_path(),
+                                options.pin_directory, options.cgroup_root};
+  std::error_code ignored_error;
+  std::filesystem::create_directories(directories.runtime, ignored_error);
+  struct stat status {};
+  if (stat(directories.runtime.c_str(), &status) != 0)
+    return make_system_error("cannot create {}", directories.runtime.native());
+  if (geteuid() != 0) return make_error("only root can load kernel programs");
+  if (status.st_uid != 0 || (status.st_mode & (S_IWGRP | S_IWOTH)) != 0)
+    return make_error("a user other than root can change {}", directories.runtime.native());
+  if (directories.pins.empty()) directories.pins = directories.runtime / "pins";
+  // Without cgroup v2 the loader still runs, and each request gets an error that says so.
+  if (directories.cgroup_root.empty()) directories.cgroup_root = find_cgroup_mount().value_or("");
+  return directories;
+}
+
+// Waits for another loader to exit, as one in the background soon does. With accepts_other_loader,
+// the result is invalid as soon as another one serves.
+Result<FileDescriptor> lock_runtime_directory(const Path& socket_path, bool accepts_other_loader) {
+  // A lock on the directory itself could be taken by any user.
+  const Path path = socket_path.parent_path() / "lock";
+  FileDescriptor lock(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  if (!lock.is_valid()) return make_system_error("cannot open {}", path.native());
+  const TimePoint deadline = get_current_time() + kLockTimeout;
+  while (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
+    if (accepts_other_loader && connect_local_socket(socket_path)) return FileDescriptor();
+    if (get_current_time() > deadline)
+      return make_error("another loader serves {}", socket_path.native());
+    std::this_thread::sleep_for(kLockPollInterval);
+  }
+  return lock;
+}
+
+// Returns only in the child.
+Result<> move_to_background(const Path& log_path) {
+  TOCSIN_ASSIGN_OR_RETURN(log, open_for_append(log_path, 0600));
+  const int child_id = fork();
+  if (child_id < 0) return make_system_error("cannot fork");
+  if (child_id > 0) std::_Exit(0);
+  setsid();
+  TOCSIN_RETURN_IF_ERROR(enter_directory("/"));
+  return redirect_standard_streams(log.get());
+}
+
+Result<> detach_all_services(AttachmentTable& table) {
+  TOCSIN_RETURN_IF_ERROR(table.load_records());
+  while (!table.get_records().empty()) table.detach_service(table.get_records().begin()->first);
+  table.collect_garbage();
+  return {};
+}
+
+Result<> run_loader(const LoaderOptions& options) {
+  raise_descriptor_limit();
+  ignore_write_signals();
+  umask(022);
+  TOCSIN_ASSIGN_OR_RETURN(grants, Grants::parse(options.grants));
+  TOCSIN_ASSIGN_OR_RETURN(directories, prepare_directories(options));
+  const Path socket_path = std::filesystem::absolute(options.socket_path);
+  TOCSIN_ASSIGN_OR_RETURN(lock, lock_runtime_directory(socket_path, options.is_background));
+  if (!lock.is_valid()) return {};
+  AttachmentTable table(directories);
+  if (options.should_detach_all) return detach_all_services(table);
+
+  TOCSIN_ASSIGN_OR_RETURN(listener, listen_local_socket(socket_path, 0666));
+  if (options.is_background)
+    TOCSIN_RETURN_IF_ERROR(move_to_background(directories.runtime / "loader.log"));
+  asio::io_context io_context(1);
+  asio::signal_set signals(io_context, SIGINT, SIGTERM);
+  signals.async_wait([&](std::error_code /*error*/, int /*signal_number*/) { io_context.stop(); });
+  TOCSIN_RETURN_IF_ERROR(table.load_records());
+  const LoaderServer server(io_context, std::move(listener), table, grants, options.is_background);
+  io_context.run();
+  table.collect_garbage();
+  if (table.get_records().empty()) unlink(socket_path.c_str());
+  spdlog::default_logger()->flush();
+  std::_Exit(0);  // Destroying the table would kill the observers.
+}
+
+}  // namespace
+}  // namespace tocsin
+
+int main(int argument_count, char** arguments) try {
+  tocsin::LoaderOptions options;
+  CLI::App parser("Load Tocsin's kernel programs, and attach them to services for local agents",
+                  "tocsin-loader");
+  parser.add_option("--socket", options.socket_path, "Its directory holds the loader's state")
+      ->capture_default_str();
+  parser.add_option(
+      "--pin-directory", options.pin_directory,
+      "A directory in a bpf file system; default: one that is mounted beside the socket");
+  parser.add_option("--cgroup-root", options.cgroup_root,
+                    "Serve only the cgroups below this one; default: all");
+  parser
+      .add_option("--grant", options.grants,
+                  "Let a user protect the units and cgroups of a root-owned configuration file")
+      ->type_name("USER=FILE");
+  CLI::Option* const background =
+      parser.add_flag("--background", options.is_background,
+                      "Return once a loader serves the socket; it exits when it has no client");
+  parser
+      .add_flag("--detach-all", options.should_detach_all,
+                "Detach every service and exit; stop the agents and the loader first")
+      ->excludes(background);
+  CLI11_PARSE(parser, argument_count, arguments);
+  const tocsin::Result<> result = tocsin::run_loader(options);
+  if (!result) fmt::print(stderr, "tocsin-loader: {}\n", result.error().message);
+  return result ? 0 : 1;
+} catch (const std::exception& error) {
+  std::fputs(error.what(), stderr);
+  return 1;
+}

@@ -1,0 +1,145 @@
+#include "loader/linux/request_handler.h"
+
+#include <algorithm>
+
+#include "alert/alert.h"
+#include "loader/linux/control_group.h"
+#include "loader/linux/systemd_client.h"
+
+namespace tocsin {
+namespace {
+
+using loader_wire::Attachment;
+using loader_wire::Request;
+using loader_wire::Service;
+
+bool is_owner(UserIdentity client, const Attachment& record) {
+  return client.user_id == 0 || client.user_id == record.user_id();
+}
+
+bool is_at_or_below(const Path& path, const Path& directory) {
+  return std::ranges::mismatch(directory, path).in1 == directory.end();
+}
+
+Result<> check_cgroup(const Path& directory, const Path& cgroup_root) {
+  const std::string text = escape_bytes(directory.native());
+  if (directory != directory.lexically_normal() || !directory.has_filename() ||
+      directory.native().find('\0') != std::string::npos || directory == cgroup_root ||
+      !is_at_or_below(directory, cgroup_root)) {
+    return make_error("cgroup=\"{}\" is not a cgroup v2 directory below {}", text,
+                      cgroup_root.native());
+  }
+  TOCSIN_ASSIGN_OR_RETURN(own_cgroup, find_own_cgroup());
+  if (is_at_or_below(own_cgroup, directory))
+    return make_error("cgroup=\"{}\" contains the loader itself", text);
+  return {};
+}
+
+Result<Attachment> resolve_service(const Service& service, UserIdentity client,
+                                   const Path& cgroup_root) {
+  TOCSIN_RETURN_IF_ERROR(validate_service_name(service.name()));
+  if (service.unit().empty() == service.cgroup_directory().empty())
+    return make_error("service={} needs either a unit or a cgroup", service.name());
+  Attachment record;
+  *record.mutable_service() = service;
+  record.set_user_id(client.user_id);
+  record.set_group_id(client.group_id);
+  record.set_cgroup_directory(service.cgroup_directory());
+  if (!service.unit().empty()) {
+    TOCSIN_ASSIGN_OR_RETURN(systemd, SystemdClient::connect());
+    TOCSIN_ASSIGN_OR_RETURN(unit, systemd.locate_unit(service.unit()));
+    TOCSIN_ASSIGN_OR_RETURN(mount_point, find_cgroup_mount());
+    record.set_unit(unit.name);
+    record.set_cgroup_directory(mount_point / unit.cgroup);
+  }
+  // A closed gate would hold the very messages that open it.
+  if (record.unit() == "tocsin.service" || record.unit() == "tocsin-guard.service")
+    return make_error("unit={} is Tocsin itself", record.unit());
+  TOCSIN_RETURN_IF_ERROR(check_cgroup(record.cgroup_directory(), cgroup_root));
+  return record;
+}
+
+// An attached service needs no grant, so that it survives a mistake in the configuration file.
+Result<Attachment> authorise_service(const Grants& grants, UserIdentity client,
+                                     const Service& service, const Attachment* previous,
+                                     const Path& cgroup_root) {
+  if (previous == nullptr || previous->service().unit() != service.unit() ||
+      previous->service().cgroup_directory() != service.cgroup_directory()) {
+    TOCSIN_RETURN_IF_ERROR(grants.check_service(client.user_id, service));
+  }
+  return resolve_service(service, client, cgroup_root);
+}
+
+Result<LoaderReply> check_service(AttachmentTable& table, const Attachment& record) {
+  TOCSIN_RETURN_IF_ERROR(table.load_hooks());
+  LoaderReply reply;
+  reply.response.set_unit(record.unit());
+  reply.response.set_cgroup_directory(record.cgroup_directory());
+  return reply;
+}
+
+Result<> restart_service(const Attachment& record, bool is_forced) {
+  if (!has_cgroup_processes(record.cgroup_directory()))
+    return make_error("service={} is not running", record.service().name());
+  if (is_forced) TOCSIN_RETURN_IF_ERROR(kill_cgroup(record.cgroup_directory()));
+  if (record.unit().empty()) return {};
+  TOCSIN_ASSIGN_OR_RETURN(systemd, SystemdClient::connect());
+  return systemd.restart_unit(record.unit());
+}
+
+void detach_other_services(AttachmentTable& table, UserIdentity client, const Request& request) {
+  const AttachmentTable::Records& records = table.get_records();
+  for (auto entry = records.begin(); entry != records.end();) {
+    const auto& [service_id, record] = *entry++;
+    const Service& service = record.service();
+    if (service.instance() == request.service().instance() && !service.is_launched() &&
+        is_owner(client, record) &&
+        std::ranges::count(request.retained_names(), service.name()) == 0) {
+      table.detach_service(service_id);
+    }
+  }
+}
+
+LoaderReply make_channel_reply(FileDescriptor channel) { return {{}, std::move(channel)}; }
+LoaderReply make_empty_reply() { return {}; }
+
+}  // namespace
+
+Result<LoaderReply> handle_loader_request(AttachmentTable& table, const Grants& grants,
+                                          UserIdentity client, const Request& request,
+                                          int network_namespace) {
+  if (request.action() == Request::DETACH_OTHERS) {
+    detach_other_services(table, client, request);
+    return make_empty_reply();
+  }
+  const Service& service = request.service();
+  const std::optional<AttachmentTable::ServiceId> service_id = table.find_service(service);
+  const Attachment* const attached = service_id ? &table.get_records().at(*service_id) : nullptr;
+  if (attached != nullptr && !is_owner(client, *attached))
+    return make_error("service={} belongs to user_id={}", service.name(), attached->user_id());
+
+  if (request.action() == Request::CHECK && service.is_launched())
+    return table.load_hooks().map(make_empty_reply);  // Its cgroup does not exist yet.
+  if (request.action() == Request::CHECK || request.action() == Request::ATTACH) {
+    TOCSIN_ASSIGN_OR_RETURN(
+        record, authorise_service(grants, client, service, attached, table.get_cgroup_root()));
+    if (request.action() == Request::CHECK) return check_service(table, record);
+    return table.attach_service(record, network_namespace).map(make_channel_reply);
+  }
+
+  if (!service_id) return make_error("service={} is not attached", escape_bytes(service.name()));
+  switch (request.action()) {
+    case Request::CONNECT_OBSERVER:
+      return table.open_observer_channel(*service_id).map(make_channel_reply);
+    case Request::SET_MODE:
+      return table.set_mode(*service_id, service.is_enforced()).map(make_empty_reply);
+    case Request::RESTART:
+    case Request::KILL_AND_RESTART:
+      return restart_service(*attached, request.action() == Request::KILL_AND_RESTART)
+          .map(make_empty_reply);
+    default:
+      return make_error("the loader does not know action={}", static_cast<int>(request.action()));
+  }
+}
+
+}  // namespace tocsin
