@@ -1,7 +1,8 @@
 add_subdirectory(trickle)
 
 tocsin_add_library(drill
-  DEPENDS tocsin_config tocsin_control tocsin_hostile tocsin_scenario mnl nftables OpenSSL::SSL)
+  DEPENDS tocsin_config tocsin_control tocsin_hostile tocsin_loader_client tocsin_scenario
+    mnl nftables OpenSSL::SSL)
 tocsin_add_executable(tocsin-drill SOURCES main.cpp DEPENDS tocsin_drill)
 tocsin_add_executable(tocsin-hostile SOURCES hostile_main.cpp
   DEPENDS tocsin_drill tocsin_overlay_network tocsin_trickle)

@@ -30,9 +30,8 @@ void DrillContext::send_trigger(std::size_t host, Exchanges exchanges, SessionHa
       handler(result);
     });
   };
-  send_session(
-      host, std::move(exchanges), wait_for_effect,
-      has_local_source ? plan.placements[*source].service_endpoint.address : "127.0.0.254");
+  send_session(host, std::move(exchanges), wait_for_effect,
+               has_local_source ? plan.placements[*source].client_address : "127.0.0.254");
 }
 
 void DrillContext::wait_for_sessions() {

@@ -7,6 +7,7 @@
 #include "drill/disk_faults.h"
 #include "drill/fault_injector.h"
 #include "drill/fleet_files.h"
+#include "drill/kernel_environment.h"
 #include "drill/network_faults.h"
 #include "drill/progress.h"
 #include "drill/require.h"
@@ -69,6 +70,7 @@ Json describe_scenario(const DrillPlan& plan, const ServiceIdentity& identity) {
           {"start_unix_seconds", options.start_unix_seconds},
           {"seed", options.scenario.seed},
           {"toy", options.toy_name},
+          {"data_path", plan.loader_socket.empty() ? "proxy" : "kernel"},
           {"host_count", hosts.size()},
           {"site_count", plan.layout.site_count},
           {"hostile_count", plan.layout.list_hosts(scenario::Role::Hostile).size()},
@@ -281,13 +283,14 @@ Result<Record> open_record(const DrillPlan& plan, const ServiceIdentity& identit
 
 }  // namespace
 
-FleetHistory run_drill(const DrillPlan& plan) {
+FleetHistory run_drill(DrillPlan plan) {
   raise_descriptor_limit();
   raise_own_priority();
   if (!set_tls_group(kTlsGroups))
     print_progress_message(fmt::format("OpenSSL lacks groups={}; using its defaults", kTlsGroups));
   if (!plan.is_multi_machine()) require_success(enter_private_network());
   const FleetDirectory directory(plan.options.directory);
+  const auto kernel_environment = require_success(prepare_data_path(plan));
   std::optional<ChildProcess> toy_backend;
   if (const auto& command = plan.toy->get_settings().backend_command; !command.empty())
     toy_backend = require_success(ChildProcess::spawn({.arguments = command}));

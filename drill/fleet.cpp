@@ -59,7 +59,8 @@ Result<ServiceIdentity> identify_build(const DrillPlan& plan, EventLoop& loop, b
   DrillPlan single_host_plan{.layout = {.hosts = {{.is_windows = is_windows}}, .site_count = 1},
                              .placements = {plan.placements[plan.local_hosts.front()]},
                              .local_hosts = {0},
-                             .toy = plan.toy};
+                             .toy = plan.toy,
+                             .loader_socket = plan.loader_socket};
   single_host_plan.options.machine_index = plan.options.machine_index;
   single_host_plan.options.scenario.seed = ~plan.options.scenario.seed;
   const TemporaryDirectory directory;

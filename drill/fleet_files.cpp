@@ -9,6 +9,9 @@
 namespace tocsin::drill {
 namespace {
 
+// An eighth of the default, because all hosts share one machine's memory.
+constexpr std::size_t kCaptureBytes = std::size_t{256} << 10;
+
 Result<PrivateKey> derive_key(const DrillPlan& plan, std::string_view name) {
   const std::string material = fmt::format("drill {} {}", plan.options.scenario.seed, name);
   return PrivateKey::from_seed(compute_sha256(material).as_bytes());
@@ -19,8 +22,13 @@ std::string format_host_config(const DrillPlan& plan, const Path& directory, std
   const ToySettings& toy = plan.toy->get_settings();
   const std::string& keys = is_patched ? toy.patched_service_config : toy.service_config;
   // A JSON string is also a TOML basic string.
-  std::string config = fmt::format(
-      "[[service]]\nlisten = \"{}\"\nworking_directory = {}\n{}",
+  std::string config = "[[service]]\n";
+  if (plan.is_attached(host)) {
+    config = fmt::format("loader_socket = {}\n{}data_path = \"kernel\"\ncapture_bytes = {}\n",
+                         Json(plan.loader_socket.string()).dump(), config, kCaptureBytes);
+  }
+  config += fmt::format(
+      "listen = \"{}\"\nworking_directory = {}\n{}",
       to_string(plan.placements[host].service_endpoint),
       Json(get_marker_log_path(directory, host).parent_path().string()).dump(),
       // Wine's server scans all pending polls for each socket event. With thousands of held

@@ -21,6 +21,10 @@ constexpr int kSetupErrorStatus = 2;
 void add_run_options(CLI::App& parser, DrillOptions& options) {
   parser.add_option("--toy", options.toy_name, "The service and its build; see toys/README.md")
       ->capture_default_str();
+  parser
+      .add_option("--data-path", options.data_path,
+                  "Of the Linux hosts; default: kernel on one machine where it is available")
+      ->check(CLI::IsMember({"kernel", "proxy"}));
   CLI::Option* windows = parser
                              .add_option("--windows", options.windows_count,
                                          "Honest hosts that run the Windows agent, under Wine")

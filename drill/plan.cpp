@@ -10,6 +10,7 @@ namespace {
 
 constexpr std::size_t kMaxHostsPerMachine = 4000;
 constexpr std::size_t kPortLimit = 16384;
+constexpr std::size_t kFirstAttachedPort = 10000;
 constexpr std::size_t kHostsPerSubnet = 250;
 
 struct Machine {
@@ -75,7 +76,7 @@ Result<> place_on_machines(DrillPlan& plan) {
                           static_cast<std::uint16_t>(options.base_port + 2 * index)};
       const Endpoint service{is_loopback(peer) ? peer.address : "127.0.0.1",
                              static_cast<std::uint16_t>(peer.port + 1)};
-      plan.placements.push_back({machine.index, peer, service});
+      plan.placements.push_back({machine.index, peer, service, service.address});
     }
   }
   TOCSIN_ASSIGN_OR_RETURN(layout, scenario::plan_fleet(options.scenario, site_sizes));
@@ -92,7 +93,7 @@ Result<> place_on_loopback(DrillPlan& plan) {
   for (std::size_t host = 0; host < layout.hosts.size(); ++host) {
     const std::string address = fmt::format("127.{}.{}.{}", layout.hosts[host].site + 1,
                                             host / kHostsPerSubnet, host % kHostsPerSubnet + 1);
-    plan.placements.push_back({0, {address, kPeerPort}, {address, kServicePort}});
+    plan.placements.push_back({0, {address, kPeerPort}, {address, kServicePort}, address});
   }
   plan.layout = std::move(layout);
   return {};
@@ -105,6 +106,16 @@ bool DrillPlan::has_fault(std::size_t host, FaultKind kind) const {
     return fault.type.kind == kind &&
            std::count(fault.target_hosts.begin(), fault.target_hosts.end(), host) > 0;
   });
+}
+
+void DrillPlan::select_kernel_path(Path socket) {
+  loader_socket = std::move(socket);
+  for (const std::size_t host : local_hosts) {
+    Endpoint& service = placements[host].service_endpoint;
+    if (!is_attached(host)) continue;
+    service.address = "127.0.0.1";
+    if (!is_multi_machine()) service.port = static_cast<std::uint16_t>(kFirstAttachedPort + host);
+  }
 }
 
 std::string get_site_network(std::size_t site) { return fmt::format("127.{}.0.0/16", site + 1); }

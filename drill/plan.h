@@ -7,6 +7,7 @@
 #include "common/endpoint.h"
 #include "drill/fault.h"
 #include "drill/toy.h"
+#include "platform/files.h"
 #include "scenario/layout.h"
 #include "sim/hostile/behaviour.h"
 
@@ -20,6 +21,7 @@ inline constexpr std::uint16_t kServicePort = 7000;
 struct DrillOptions {
   scenario::ScenarioOptions scenario;
   std::string toy_name{kServiceName};
+  std::string data_path;  // "kernel", "proxy", or empty for the default.
   std::size_t windows_count = 0;
   bool is_origin_windows = false;
   std::size_t benign_sessions_per_second = 100;
@@ -44,7 +46,8 @@ struct DrillOptions {
 struct HostPlacement {
   std::size_t machine = 0;
   Endpoint peer_endpoint;
-  Endpoint service_endpoint;  // Always on loopback: only the host's own machine sends to it.
+  Endpoint service_endpoint;   // Always on loopback: only the host's own machine sends to it.
+  std::string client_address;  // The source of the triggers that the host sends.
 };
 
 // Everything that follows from the options. Every machine of a drill computes the same plan, apart
@@ -57,6 +60,7 @@ struct DrillPlan {
   std::vector<hostile::Behaviour> behaviours;
   std::vector<Fault> faults;
   std::shared_ptr<Toy> toy;
+  Path loader_socket;  // Empty on the proxy path.
 
   [[nodiscard]] bool is_multi_machine() const { return !options.machines.empty(); }
   [[nodiscard]] bool is_local(std::size_t host) const {
@@ -67,6 +71,12 @@ struct DrillPlan {
     return options.scenario.second_bug_delay ? 2 : 1;
   }
   [[nodiscard]] bool has_fault(std::size_t host, FaultKind kind) const;
+  [[nodiscard]] bool is_attached(std::size_t host) const {
+    return !loader_socket.empty() && !layout.hosts[host].is_windows;
+  }
+
+  // The toys listen on 127.0.0.1, so without a proxy each one needs a port of its own.
+  void select_kernel_path(Path socket);
 };
 
 [[nodiscard]] Result<DrillPlan> make_plan(const DrillOptions& options);

@@ -16,8 +16,11 @@ from harness.cluster import (
     run_tocsin,
     wait_until,
 )
+from tests.system.systemd_host import create_systemd_host
 
 STARTUP_ALLOWANCE_SECONDS = 15
+NEEDS_ROOT = pytest.mark.skipif(os.geteuid() != 0, reason="the kernel path needs root")
+DATA_PATHS = ["proxy", pytest.param("kernel", marks=NEEDS_ROOT)]
 
 
 @pytest.fixture
@@ -40,10 +43,12 @@ def has_event(record_path, name):
     return record_path.exists() and f'"event":"{name}"' in record_path.read_text()
 
 
-def test_default_drill_protects_every_honest_host(tmp_path):
+@pytest.mark.parametrize("data_path", DATA_PATHS)
+def test_default_drill_protects_every_honest_host(tmp_path, data_path):
     record_path = tmp_path / "record.jsonl"
-    result = run_tocsin("drill", "--json", "--record", record_path)
+    result = run_tocsin("drill", "--json", "--record", record_path, "--data-path", data_path)
     report = json.loads(result.stdout)
+    assert report["data_path"] == data_path
     assert report["honest_count"] + report["infected_count"] == 48
     assert report["protected_count"] == report["honest_count"]
     assert report["benign_sent_count"] > 500 and report["benign_blocked_count"] == 0
@@ -55,9 +60,10 @@ def test_default_drill_protects_every_honest_host(tmp_path):
     assert json.loads(run_tocsin("drill", "merge", record_path, "--json").stdout) == report
 
 
-def test_worm_spreads_and_the_run_fails_without_flooding():
+@pytest.mark.parametrize("data_path", DATA_PATHS)
+def test_worm_spreads_and_the_run_fails_without_flooding(data_path):
     options = "--hosts 16 --no-flood --doubling-time 1s --duration 4s --timeout 0s --json"
-    result = run_tocsin("drill", *options.split(), check=False)
+    result = run_tocsin("drill", *options.split(), "--data-path", data_path, check=False)
     report = json.loads(result.stdout)
     assert result.returncode == 1
     assert report["infected_after_detection_count"] > 0
@@ -72,9 +78,11 @@ def test_missed_deadline_fails_the_run():
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGKILL])
-def test_signal_leaves_no_process(start_drill, tmp_path, signal_number):
+@pytest.mark.parametrize("data_path", DATA_PATHS)
+def test_signal_leaves_no_process(start_drill, tmp_path, signal_number, data_path):
     record_path = tmp_path / "record.jsonl"
-    drill = start_drill(f"--hosts 8 --hostile 0.25 --fault pause:50%:0s:1h --record {record_path}")
+    options = f"--hosts 8 --hostile 0.25 --fault pause:50%:0s:1h --record {record_path}"
+    drill = start_drill(f"{options} --data-path {data_path}")
     wait_until(lambda: has_event(record_path, "fault_started"))
     pids = list_descendant_pids(drill.pid)
     assert len(pids) > 8
@@ -84,9 +92,22 @@ def test_signal_leaves_no_process(start_drill, tmp_path, signal_number):
     assert signal_number == signal.SIGKILL or list(tmp_path.iterdir()) == [record_path]
 
 
-def test_concurrent_drills_do_not_interfere(start_drill):
-    drills = [start_drill("--hosts 6") for _ in range(3)]
+@pytest.mark.parametrize("data_path", DATA_PATHS)
+def test_concurrent_drills_do_not_interfere(start_drill, data_path):
+    drills = [start_drill(f"--hosts 6 --data-path {data_path}") for _ in range(3)]
     assert [drill.wait(timeout=300) for drill in drills] == [0, 0, 0]
+
+
+@NEEDS_ROOT
+def test_only_root_gets_the_kernel_path(package_path, tmp_path):
+    with create_systemd_host(package_path, tmp_path) as host:
+        command = "tocsin drill --hosts 3 --json"
+        for user, data_path in [("root", "kernel"), ("nobody", "proxy")]:
+            report = json.loads(host.run_shell(f"runuser -u {user} -- {command}").stdout)
+            assert report["data_path"] == data_path
+        result = host.run_shell(f"runuser -u nobody -- {command} --data-path kernel", check=False)
+        assert "--data-path=kernel: it needs root" in result.stderr
+        assert host.run_shell("find /sys/fs/cgroup -name 'tocsin-drill-*'").stdout == ""
 
 
 @pytest.mark.parametrize(
@@ -141,6 +162,7 @@ def test_machine_that_restarts_mid_run_is_merged(start_drill, tmp_path):
 
 def test_marker_of_an_exported_toy_infects_hosts_without_flooding():
     options = "--toy customs --hosts 12 --no-flood --doubling-time 200ms --timeout 1s --json"
+    options += " --data-path proxy"
     report = json.loads(run_tocsin("drill", *options.split(), check=False).stdout)
     assert report["toy"] == "customs"
     assert report["infected_count"] > 1

@@ -17,6 +17,7 @@ from harness.cluster import run_tocsin
     ],
 )
 def test_protects_the_hosts_of_both_systems(options):
+    options += " --data-path proxy"
     result = run_tocsin("drill", "--json", "--hosts", 12, "--windows", 2, *options.split())
     report = json.loads(result.stdout)
     assert report["protected_count"] == report["honest_count"]
