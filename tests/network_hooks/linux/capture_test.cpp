@@ -1,0 +1,195 @@
+#include <fmt/format.h>
+#include <netinet/udp.h>
+
+#include "tests/network_hooks/linux/kernel_fixture.h"
+
+namespace tocsin {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class KernelCapture : public KernelFixture {
+ protected:
+  // Overwrites the main ring.
+  void send_bulk_input() {
+    TestConnection connection = open_connection();
+    for (std::size_t count = 0; count < 2 * attachment_.capture_bytes / 50000; ++count)
+      connection.exchange_messages(Bytes(50000, 'x'));
+  }
+
+  // Overwrites the head ring.
+  void open_short_connections() {
+    for (std::size_t count = 0; count < attachment_.capture_bytes / 10000; ++count)
+      open_connection().exchange_messages(Bytes(15000, 'y'));
+  }
+};
+
+Bytes generate_text(std::size_t length) {
+  Bytes text;
+  while (text.size() < length) text += std::to_string(text.size()) + ",";
+  return text.substr(0, length);
+}
+
+TEST_F(KernelCapture, records_messages_and_replies_without_queueing_a_packet) {
+  start_attached_service();
+  TestConnection connection = open_connection("127.0.0.9");
+  connection.service.send_bytes("hello\n");
+  EXPECT_EQ(connection.client.receive_bytes(6), "hello\n");
+  connection.exchange_messages("first\n", "one\n");
+  connection.client.send_bytes("second\n");
+  EXPECT_EQ(connection.service.receive_bytes(7), "second\n");
+
+  const ObservedSession session = find_session("second\n");
+  EXPECT_THAT(session.messages, ElementsAre("first\n", "second\n"));
+  EXPECT_THAT(session.replies, ElementsAre("one\n", ""));
+  EXPECT_EQ(session.greeting, "hello\n");
+  EXPECT_EQ(session.client.address, "127.0.0.9");
+  EXPECT_FALSE(session.is_answered || session.is_truncated || session.is_closed);
+  EXPECT_EQ(find_session("second\n").session_id, session.session_id);
+  EXPECT_EQ(get_status().counters.input_bytes, 13U);
+  // The eighth column is the number of packets that the queue has ever had.
+  EXPECT_EQ(split_words(require_value(read_file("/proc/net/netfilter/nfnetlink_queue")), " ").at(7),
+            "0");
+}
+
+TEST_F(KernelCapture, keeps_a_connection_that_predates_the_attachment) {
+  start_service();
+  TestConnection connection = open_connection();
+  connection.exchange_messages("before\n");
+  attach_service();
+  connection.exchange_messages("after\n");
+  EXPECT_TRUE(find_session("after\n").is_truncated);
+  EXPECT_EQ(get_status().counters.capture_gap_count, 1U);
+  close_gate();
+  connection.client.send_bytes("held\n");
+  wait_for_counter(&GuardCounters::held_count);
+  hooks_->detach_service(kServiceId);
+  EXPECT_EQ(connection.service.receive_bytes(5), "held\n");
+  connection.exchange_messages();
+}
+
+TEST_F(KernelCapture, equals_what_the_service_reads_from_large_and_small_packets) {
+  settings_.listen.address = "::1";
+  start_attached_service();
+  for (const char* mtu : {"65536", "1280"}) {
+    run_shell(fmt::format("ip link set lo mtu {}", mtu));
+    TestConnection connection = open_connection();
+    const Bytes request = mtu + generate_text(100000);
+    connection.exchange_messages(request);
+    EXPECT_EQ(fmt::to_string(fmt::join(get_recent_sessions().at(0).messages, "")), request);
+  }
+}
+
+TEST_F(KernelCapture, records_input_that_arrives_with_the_handshake) {
+  start_attached_service();
+  const int timeout_seconds = 30;
+  setsockopt(service_socket_.get(), IPPROTO_TCP, TCP_DEFER_ACCEPT, &timeout_seconds, sizeof(int));
+  TestSocket client = connect_client();
+  client.send_bytes("first\n");
+  TestConnection connection{std::move(client), accept_from_guard()};
+  EXPECT_EQ(connection.service.receive_bytes(6), "first\n");
+  connection.exchange_messages("second\n");
+  EXPECT_THAT(find_session("second\n").messages, ElementsAre("first\n", "second\n"));
+  EXPECT_FALSE(find_session("second\n").is_truncated);
+}
+
+TEST_F(KernelCapture, keeps_the_login_of_an_idle_connection_while_the_rings_wrap) {
+  start_attached_service();
+  TestConnection connection = open_connection();
+  connection.exchange_messages("login\n", "welcome\n");
+  send_bulk_input();
+  open_short_connections();
+  ASSERT_THAT(find_session("login\n").messages, IsEmpty());
+  connection.exchange_messages("request\n");
+  const ObservedSession session = find_session("request\n");
+  EXPECT_THAT(session.messages, ElementsAre("login\n", "request\n"));
+  EXPECT_THAT(session.replies, ElementsAre("welcome\n", "reply\n"));
+  EXPECT_FALSE(session.is_truncated);
+}
+
+TEST_F(KernelCapture, keeps_the_input_before_a_fault_while_traffic_continues) {
+  attachment_.capture_bytes = 128 << 10;
+  settings_.mode = GuardMode::Observe;
+  start_attached_service();
+  open_connection().exchange_messages("TRIGGER\n");
+  crash_process();
+  const TimePoint crash_time = get_current_time();
+  open_short_connections();
+  open_connection().exchange_messages("later\n");
+  const bool is_frozen = get_current_time() < crash_time + std::chrono::milliseconds(1500);
+  if (!is_frozen) GTEST_SKIP() << "the machine was too slow for the freeze period";
+  EXPECT_THAT(find_session("TRIGGER\n").messages, ElementsAre("TRIGGER\n"));
+  EXPECT_THAT(find_session("later\n").messages, ElementsAre("later\n"));
+  // The first query has ended the freeze, and kept a copy.
+  open_short_connections();
+  EXPECT_THAT(find_session("TRIGGER\n").messages, ElementsAre("TRIGGER\n"));
+}
+
+TEST_F(KernelCapture, reports_both_versions_of_a_segment_that_tcp_discards) {
+  start_attached_service();
+  TestConnection connection = open_connection();
+  const SegmentSender sender(connection.client, kPort);
+  sender.send_segment(0, "harmless", /*is_valid=*/false);
+  sender.send_segment(0, "TRIGGER!");
+  EXPECT_EQ(connection.service.receive_bytes(8), "TRIGGER!");
+  EXPECT_THAT(find_session("TRIGGER!").messages, ElementsAre("TRIGGER!"));
+  EXPECT_THAT(find_session("harmless").messages, ElementsAre("harmless"));
+}
+
+TEST_F(KernelCapture, records_each_datagram_of_a_flow) {
+  use_udp();
+  start_attached_service();
+  TestSocket client = connect_client();
+  const Bytes large_datagram = generate_text(30000);
+  for (const Bytes& datagram : {Bytes("first"), large_datagram}) {
+    client.send_bytes(datagram);
+    EXPECT_EQ(echo_datagram(), datagram);
+  }
+  // The kernel delivers these as one packet.
+  const int segment_bytes = 3;
+  setsockopt(service_socket_.get(), SOL_UDP, UDP_GRO, &segment_bytes, sizeof(int));
+  setsockopt(client.get_descriptor(), SOL_UDP, UDP_SEGMENT, &segment_bytes, sizeof(int));
+  client.send_bytes("onetwo3");
+  EXPECT_EQ(receive_datagram(), "onetwo3");
+  const ObservedSession session = find_session("3");
+  EXPECT_THAT(session.messages, ElementsAre("first", large_datagram, "one", "two", "3"));
+  EXPECT_EQ(session.replies.at(0), "first");
+}
+
+TEST_F(KernelCapture, gives_a_later_port_its_listener_index) {
+  start_attached_service();
+  const Endpoint first_port = std::exchange(settings_.listen, {"::1", kPort + 1});
+  const FileDescriptor first_socket =
+      std::exchange(service_socket_, open_service_socket(Protocol::Tcp, settings_.listen));
+  open_connection().exchange_messages("second port\n");
+  guard_->set_backend(settings_.name, first_port, nullptr,
+                      {{"127.0.0.1", first_port}, {"::1", settings_.listen}});
+  EXPECT_EQ(find_session("second port\n").listener_index, 1);
+}
+
+TEST_F(KernelCapture, records_nothing_of_a_program_that_takes_over_the_port) {
+  start_attached_service();
+  open_connection().exchange_messages("own\n");
+  stop_service();
+  service_socket_ =
+      require_value(open_listener(Protocol::Tcp, *to_socket_address(settings_.listen)));
+  close_gate();
+  open_connection().exchange_messages("foreign\n");
+  EXPECT_EQ(get_recent_sessions().size(), 1U);
+  EXPECT_EQ(get_status().counters.held_count, 0U);
+}
+
+TEST_F(KernelCapture, sends_samples_of_the_drawn_sessions) {
+  settings_.shadow_share = 1;
+  start_attached_service();
+  for (const char* request : {"first\n", "second\n"}) {
+    open_connection().exchange_messages(request);
+    run_until([&] {
+      return !shadow_samples_.empty() && shadow_samples_.back().messages == Session{request};
+    });
+  }
+}
+
+}  // namespace
+}  // namespace tocsin

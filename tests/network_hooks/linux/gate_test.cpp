@@ -1,0 +1,333 @@
+#include <csignal>
+
+#include "tests/network_hooks/linux/kernel_fixture.h"
+
+namespace tocsin {
+namespace {
+
+using testing::HasSubstr;
+
+class KernelGate : public KernelFixture {
+ protected:
+  // The gate is closed. Returns once the input is in the queue.
+  void send_held_input(TestSocket& client, ByteView input = "held\n") {
+    const std::uint64_t held_count = get_status().counters.held_count;
+    client.send_bytes(input);
+    wait_for_counter(&GuardCounters::held_count, held_count + 1);
+  }
+
+  void expect_input_waits_for_gate(TestConnection connection) {
+    send_held_input(connection.client);
+    EXPECT_FALSE(connection.service.has_input());
+    open_gate();
+    EXPECT_EQ(connection.service.receive_bytes(5), "held\n");
+    EXPECT_EQ(get_status().counters.backstop_drop_count, 0U);
+  }
+
+  void kill_guard() {
+    kill(guard_->get_guard_pid().value(), SIGKILL);
+    run_until([&] { return !guard_losses_.empty() && guard_->is_connected(); });
+    await_guard();
+  }
+};
+
+TEST_F(KernelGate, holds_input_but_not_handshakes_or_replies) {
+  start_attached_service();
+  close_gate();
+  TestConnection connection = open_connection();
+  send_held_input(connection.client);
+  const Bytes download(1 << 20, 'x');
+  for (int count = 0; count < 16; ++count) {
+    connection.service.send_bytes(ByteView(download).substr(0, 1 << 16));
+    EXPECT_EQ(connection.client.receive_bytes(1 << 16).size(), 1U << 16);
+  }
+  EXPECT_EQ(get_status().waiting_session_count, 1U);
+  EXPECT_FALSE(connection.service.has_input());
+  open_gate();
+  EXPECT_EQ(connection.service.receive_bytes(5), "held\n");
+}
+
+TEST_F(KernelGate, holds_ipv6_and_ipv4_clients_of_a_wildcard) {
+  settings_.listen.address = "::";
+  start_attached_service();
+  for (const char* address : {"::1", "127.0.0.7"}) {
+    settings_.listen.address = address;
+    close_gate();
+    expect_input_waits_for_gate(open_connection());
+  }
+}
+
+TEST_F(KernelGate, closes_at_the_deadline_while_no_process_runs) {
+  start_attached_service();
+  TestConnection connection = open_connection();
+  const TimePoint deadline = get_current_time() + std::chrono::milliseconds(100);
+  guard_->set_lease_deadline(deadline);
+  get_status();
+  guard_.reset();
+  hooks_.reset();  // The firewall tables go with it.
+  ASSERT_TRUE(wait_until([&] { return get_current_time() > deadline; }));
+  connection.client.send_bytes("held\n");
+  load_hooks();
+  create_agent();
+  require_value(configure_guard({settings_}));
+  connect_guard();
+  wait_for_counter(&GuardCounters::backstop_drop_count);
+  EXPECT_FALSE(connection.service.has_input());
+  report_service_start();
+  open_gate();
+  EXPECT_EQ(connection.service.receive_bytes(5), "held\n");
+}
+
+TEST_F(KernelGate, starts_closed_and_survives_a_firewall_flush) {
+  start_service();
+  require_value(testbed_.hooks_->attach_service(kServiceId, attachment_.cgroup_directory));
+  FileDescriptor channel = require_value(hooks_->attach_service(attachment_));
+  run_shell("nft flush ruleset");
+  TestConnection connection = open_connection();
+  connection.client.send_bytes("held\n");
+  create_agent();
+  require_value(configure_guard({settings_}));
+  guard_->set_kernel_channel(settings_.name, std::move(channel));
+  report_service_start();
+  expect_input_waits_for_gate(std::move(connection));
+}
+
+TEST_F(KernelGate, passes_input_in_observe_mode_while_no_process_runs) {
+  settings_.mode = GuardMode::Observe;
+  attachment_.is_enforced = false;
+  start_attached_service();
+  close_gate();
+  add_exact_filter({"request\n"});
+  TestConnection connection = open_connection();
+  connection.exchange_messages();
+  EXPECT_EQ(get_status().counters.would_hold_count, 1U);
+  guard_.reset();
+  connection.exchange_messages();
+  hooks_.reset();
+  connection.exchange_messages();
+  NetworkHooks::unload(testbed_.pin_directory_);
+  connection.exchange_messages();
+  for (const auto& entry : std::filesystem::directory_iterator(testbed_.pin_directory_))
+    EXPECT_FALSE(entry.path().filename().native().starts_with("network")) << entry;
+}
+
+TEST_F(KernelGate, serves_exempt_networks_and_refuses_clients_outside_allow) {
+  settings_.exempt_networks = {*parse_ip_network("127.0.1.0/25")};
+  settings_.allow = {*parse_ip_network("127.0.0.0/23")};
+  start_attached_service();
+  close_gate();
+  open_connection("127.0.1.127").exchange_messages();
+  expect_input_waits_for_gate(open_connection("127.0.1.128"));
+  const TestSocket client = connect_client("127.0.2.1");
+  wait_for_counter(&GuardCounters::denied_count);
+  EXPECT_FALSE(has_service_input());
+}
+
+TEST_F(KernelGate, never_holds_the_services_own_clients_or_outgoing_connections) {
+  start_attached_service();
+  close_gate();
+  const auto connect_from_service = [&] {
+    return run_in_cgroup(attachment_.cgroup_directory, [&] { return connect_client(); });
+  };
+  TestConnection{connect_from_service(), accept_from_guard()}.exchange_messages();
+  for (const Protocol protocol : {Protocol::Tcp, Protocol::Udp}) {
+    settings_.protocol = protocol;
+    settings_.listen.port = kPort + 1;
+    service_socket_ = require_value(open_listener(protocol, *to_socket_address(settings_.listen)));
+    TestSocket client = connect_from_service();
+    if (protocol == Protocol::Tcp) {
+      TestConnection{std::move(client), accept_from_guard()}.exchange_messages();
+      continue;
+    }
+    client.send_bytes("query");
+    echo_datagram();
+    EXPECT_EQ(client.receive_datagram(), "query");
+  }
+  EXPECT_EQ(get_status().counters.held_count, 0U);
+}
+
+TEST_F(KernelGate, ignores_a_mark_that_a_client_sets) {
+  start_attached_service();
+  close_gate();
+  TestConnection connection = open_connection();
+  const std::uint32_t mark = UINT32_MAX;
+  ASSERT_EQ(setsockopt(connection.client.get_descriptor(), SOL_SOCKET, SO_MARK, &mark, 4), 0);
+  expect_input_waits_for_gate(std::move(connection));
+}
+
+TEST_F(KernelGate, keeps_held_datagrams_in_order_across_a_restart_of_the_guard) {
+  use_udp();
+  settings_.listen.address = "::1";
+  run_shell("ip link set lo mtu 1280");
+  start_attached_service();
+  const int buffer_bytes = 32768;
+  setsockopt(service_socket_.get(), SOL_SOCKET, SO_RCVBUF, &buffer_bytes, sizeof(int));
+  close_gate();
+  TestSocket client = connect_client();
+  constexpr int kCount = 300;  // They exceed the service's buffer.
+  const auto make_datagram = [](int number) {
+    return std::to_string(number) + Bytes(number == 1 ? 5000 : 100, 'x');  // One has fragments.
+  };
+  for (int number = 0; number < kCount; ++number) client.send_bytes(make_datagram(number));
+  wait_for_counter(&GuardCounters::held_count, kCount);
+  kill_guard();
+  wait_for_counter(&GuardCounters::held_count, kCount);
+  EXPECT_FALSE(has_service_input());
+  open_gate();
+  for (int number = 0; number < kCount; ++number)
+    ASSERT_EQ(receive_datagram(), make_datagram(number));
+  EXPECT_FALSE(has_service_input());
+}
+
+TEST_F(KernelGate, holds_ports_that_open_later_in_a_new_cgroup) {
+  start_attached_service();
+  stop_service();
+  HookTestbed::remove_cgroup(attachment_.cgroup_directory);
+  close_gate();
+  settings_.listen.port = kPort + 1;
+  service_socket_ = open_service_socket(Protocol::Tcp, settings_.listen);
+  expect_input_waits_for_gate(open_connection());
+  close_gate();
+  use_udp();
+  service_socket_ = open_service_socket(Protocol::Udp, settings_.listen);
+  TestSocket client = connect_client();
+  send_held_input(client);
+  EXPECT_FALSE(has_service_input());
+  open_gate();
+  EXPECT_EQ(receive_datagram(), "held\n");
+}
+
+TEST_F(KernelGate, holds_input_for_an_activated_socket) {
+  service_socket_ =
+      require_value(open_listener(Protocol::Tcp, *to_socket_address(settings_.listen)));
+  service_process_ = hold_socket(service_socket_);
+  TestConnection connection = open_connection();
+  const ChildProcess worker = hold_socket(FileDescriptor(dup(connection.service.get_descriptor())));
+  attach_service();
+  open_connection().exchange_messages("captured\n");
+  EXPECT_FALSE(find_session("captured\n").messages.empty());
+  close_gate();
+  expect_input_waits_for_gate(open_connection());
+  close_gate();
+  connection.client.send_bytes("held\n");
+  open_gate();
+  EXPECT_EQ(connection.service.receive_bytes(5), "held\n");
+  EXPECT_FALSE(find_session("held\n").messages.empty());
+}
+
+TEST_F(KernelGate, follows_the_service_into_its_own_network_namespace) {
+  start_attached_service();
+  const FileDescriptor host_network(open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC));
+  stop_service();
+  enter_new_network();
+  start_service();
+  report_service_start();
+  ASSERT_TRUE(wait_until([] {
+    return !require_value(read_file("/proc/thread-self/net/netfilter/nfnetlink_queue")).empty();
+  }));
+  close_gate();
+  TestConnection connection = open_connection();
+  connection.client.send_bytes("held\n");
+  wait_for_counter(&GuardCounters::held_count);
+  // The same port of another namespace is not the service's.
+  ASSERT_EQ(setns(host_network.get(), CLONE_NEWNET), 0);
+  service_socket_ =
+      require_value(open_listener(Protocol::Tcp, *to_socket_address(settings_.listen)));
+  open_connection().exchange_messages();
+  EXPECT_FALSE(connection.service.has_input());
+  open_gate();
+  EXPECT_EQ(connection.service.receive_bytes(5), "held\n");
+}
+
+TEST_F(KernelGate, sends_each_services_packets_to_its_own_queue) {
+  use_udp();
+  const std::vector<std::uint32_t> service_ids = {4095, 1, 7, 2, 2048, 3};
+  std::vector<GuardServiceSettings> services;
+  for (const std::uint32_t service_id : service_ids) {
+    services.push_back(settings_);
+    services.back().name = std::to_string(service_id);
+  }
+  create_agent();
+  require_value(configure_guard(services));
+  std::vector<FileDescriptor> sockets;
+  for (const std::uint32_t service_id : service_ids) {
+    attachment_ = {service_id, testbed_.cgroup_root_ / std::to_string(service_id), true, 128 << 10};
+    require_value(testbed_.hooks_->attach_service(service_id, attachment_.cgroup_directory));
+    guard_->set_kernel_channel(std::to_string(service_id),
+                               require_value(hooks_->attach_service(attachment_)));
+    settings_.listen.address = fmt::format("127.0.1.{}", sockets.size() + 1);
+    sockets.push_back(open_service_socket(Protocol::Udp, settings_.listen));
+    connect_client().send_bytes(std::to_string(service_id));
+  }
+  guard_->set_lease_deadline(get_current_time() + std::chrono::hours(1));
+  for (std::size_t index = 0; index < sockets.size(); ++index) {
+    service_socket_ = std::move(sockets[index]);
+    EXPECT_FALSE(has_service_input());
+    guard_->set_backend(services[index].name, settings_.listen);
+    EXPECT_EQ(receive_datagram(), services[index].name);
+  }
+}
+
+TEST_F(KernelGate, holds_new_connections_while_a_crashed_service_restarts) {
+  start_attached_service();
+  crash_process();
+  stop_service();
+  TestSocket client = connect_client();
+  wait_for_status([](const auto& status) { return status.waiting_session_count == 1; });
+  start_service();
+  TestConnection{std::move(client), accept_from_guard()}.exchange_messages();
+}
+
+TEST_F(KernelGate, refuses_connections_to_a_stopped_service) {
+  start_attached_service();
+  stop_service();
+  guard_->set_backend(settings_.name, std::nullopt);
+  get_status();
+  EXPECT_EQ(connect_client().receive_until_end(), "<reset>");
+}
+
+TEST_F(KernelGate, bounds_a_flood_and_keeps_room_for_other_clients) {
+  use_udp();
+  start_attached_service();
+  close_gate();
+  TestSocket flood_client = connect_client("127.0.0.2");
+  while (get_status().counters.queue_overflow_count == 0) {
+    for (int count = 0; count < 50; ++count) flood_client.send_bytes(Bytes(60000, 'x'));
+  }
+  EXPECT_LT(get_status().counters.held_count, (48U << 20) / 60000);
+  settings_.exempt_networks = {*parse_ip_network("127.0.0.3")};
+  TestSocket client = connect_client("127.0.0.3");
+  send_held_input(client);
+  require_value(configure_guard({settings_}));
+  EXPECT_EQ(receive_datagram(), "held\n");
+}
+
+TEST_F(KernelGate, reports_detached_hooks_and_an_ended_loader) {
+  start_attached_service();
+  const Path link = testbed_.pin_directory_ / "network_links/filter_input";
+  ASSERT_EQ(bpf_link_detach(FileDescriptor(bpf_obj_get(link.c_str())).get()), 0);
+  wait_for_status([](const auto& status) { return !status.listen_error.empty(); });
+  EXPECT_THAT(get_status().listen_error, HasSubstr("detached from cgroup"));
+  hooks_.reset();
+  wait_for_status([](const auto& status) { return status.listen_error.starts_with("the loader"); });
+  load_hooks();
+  connect_guard();
+  close_gate();
+  expect_input_waits_for_gate(open_connection());
+}
+
+TEST_F(KernelGate, coexists_with_the_hooks_of_another_loader) {
+  const Path other_directory = testbed_.pin_directory_ / "other";
+  const auto other_hooks =
+      require_value(NetworkHooks::load(other_directory, testbed_.cgroup_root_));
+  const FileDescriptor other_channel = require_value(other_hooks->attach_service(attachment_));
+  start_attached_service();
+  close_gate();
+  expect_input_waits_for_gate(open_connection());
+  NetworkHooks::unload(other_directory);
+  close_gate();
+  expect_input_waits_for_gate(open_connection());
+}
+
+}  // namespace
+}  // namespace tocsin

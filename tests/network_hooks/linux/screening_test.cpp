@@ -1,0 +1,237 @@
+#include <csignal>
+#include <random>
+
+#include "tests/network_hooks/linux/kernel_fixture.h"
+
+namespace tocsin {
+namespace {
+
+using testing::EndsWith;
+using testing::HasSubstr;
+using testing::Not;
+
+class KernelScreening : public KernelFixture {
+ protected:
+  void start_screening() {
+    add_exact_filter({"EXPLOIT\n"});
+    guard_->set_screening_policy(settings_.name, {.is_checked = true});
+    get_status();
+  }
+
+  void start_screened_service() {
+    start_attached_service();
+    start_screening();
+  }
+
+  static void expect_blocked(TestConnection& connection, ByteView input) {
+    connection.client.send_bytes(input);
+    EXPECT_EQ(connection.service.receive_until_end(), "<reset>");
+    EXPECT_EQ(connection.client.receive_until_end(), "<reset>");
+  }
+};
+
+TEST_F(KernelScreening, blocks_a_filter_match_and_a_variant_and_passes_other_input) {
+  start_screened_service();
+  for (const char* exploit : {"EXPLOIT\n", "a TRIGGER\n"}) {
+    open_connection("127.0.0.2").exchange_messages();
+    TestConnection connection = open_connection();
+    expect_blocked(connection, exploit);
+  }
+  ASSERT_EQ(block_events_.size(), 2U);
+  EXPECT_FALSE(block_events_[0].is_screened);
+  EXPECT_TRUE(block_events_[1].is_screened);
+  EXPECT_EQ(get_status().counters.screened_frame_count, 2U);
+  EXPECT_EQ(get_status().counters.backstop_drop_count, 0U);
+  wait_for_status([](const auto& status) { return status.open_session_count == 0; });
+}
+
+TEST_F(KernelScreening, blocks_an_exploit_that_began_before_the_filter) {
+  start_attached_service();
+  TestConnection connection = open_connection();
+  connection.exchange_messages("login\n");
+  connection.client.send_bytes("TRIG");
+  EXPECT_EQ(connection.service.receive_bytes(4), "TRIG");
+  start_screening();
+  expect_blocked(connection, "GER\n");
+}
+
+TEST_F(KernelScreening, continues_a_session_after_a_restart_of_the_guard) {
+  start_screened_service();
+  TestConnection connection = open_connection();
+  connection.exchange_messages("TRIG");
+  kill(guard_->get_guard_pid().value(), SIGKILL);
+  run_until([&] { return !guard_losses_.empty() && guard_->is_connected(); });
+  expect_blocked(connection, "GER\n");
+}
+
+TEST_F(KernelScreening, never_blocks_by_an_input_filter_after_a_gap) {
+  start_service();
+  TestConnection connection = open_connection();
+  connection.exchange_messages("the next line is only data\n");
+  attach_service();
+  start_screening();
+  connection.exchange_messages("EXPLOIT\n");
+  EXPECT_EQ(get_status().counters.capture_gap_count, 1U);
+}
+
+TEST_F(KernelScreening, stops_a_variant_after_a_gap) {
+  start_service();
+  TestConnection connection = open_connection();
+  connection.exchange_messages();
+  attach_service();
+  start_screening();
+  expect_blocked(connection, "TRIGGER\n");
+}
+
+TEST_F(KernelScreening, passes_an_upload_whose_packets_exceed_what_the_queue_copies) {
+  settings_.framing = Framing::Line;
+  start_screened_service();
+  TestConnection connection = open_connection();
+  for (int count = 0; count < 40; ++count) connection.exchange_messages(Bytes(100000, 'x'));
+  // This is a packet of 65,535 bytes.
+  connection.client.send_bytes(Bytes(65476, 'x') + "TRIGGER");
+  EXPECT_THAT(connection.service.receive_until_end(), Not(HasSubstr("TRIGGER")));
+  tcp_info information{};
+  socklen_t length = sizeof(information);
+  getsockopt(connection.client.get_descriptor(), IPPROTO_TCP, TCP_INFO, &information, &length);
+  EXPECT_EQ(information.tcpi_snd_mss, 65483U);
+}
+
+TEST_F(KernelScreening, passes_the_end_of_the_stream_and_a_late_reply) {
+  start_screened_service();
+  TestConnection connection = open_connection();
+  connection.client.send_bytes("request");
+  connection.client.end_output();
+  EXPECT_EQ(connection.service.receive_until_end(), "request");
+  connection.service.send_bytes("reply");
+  connection.service.close();
+  EXPECT_EQ(connection.client.receive_until_end(), "reply");
+  wait_for_status([](const auto& status) { return status.open_session_count == 0; });
+}
+
+TEST_F(KernelScreening, screens_input_that_arrives_with_the_handshake) {
+  start_screened_service();
+  const int timeout_seconds = 30;
+  setsockopt(service_socket_.get(), IPPROTO_TCP, TCP_DEFER_ACCEPT, &timeout_seconds, sizeof(int));
+  TestSocket client = connect_client();
+  client.send_bytes("TRIG");
+  TestConnection connection{std::move(client), accept_from_guard()};
+  EXPECT_EQ(connection.service.receive_bytes(4), "TRIG");
+  expect_blocked(connection, "GER");
+}
+
+TEST_F(KernelScreening, stops_an_exploit_however_it_is_segmented) {
+  start_screened_service();
+  const Bytes stream = "0123456789TRIGGER9876543210";
+  for (std::uint32_t seed = 0; seed < 30; ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    std::mt19937 generator(seed);
+    TestConnection connection = open_connection();
+    const SegmentSender sender(connection.client, kPort);
+    std::vector<std::pair<std::uint32_t, std::uint32_t>> segments;
+    for (std::uint32_t offset = 0; offset < stream.size(); offset += segments.back().second - 1)
+      segments.emplace_back(offset, 2 + generator() % 6);
+    std::ranges::shuffle(segments, generator);
+    for (const auto& [offset, length] : segments) {
+      const Bytes payload = stream.substr(offset, length);
+      if (generator() % 8 == 0) sender.send_segment(offset, Bytes(length, '-'), /*is_valid=*/false);
+      if (generator() % 8 == 0) sender.send_segment(offset, payload, /*is_valid=*/false);
+      sender.send_segment(offset, payload);
+      if (generator() % 2 == 0) get_status();
+    }
+    const Bytes received = connection.service.receive_until_end();
+    EXPECT_THAT(received, Not(HasSubstr("TRIGGER")));
+    EXPECT_THAT(received, EndsWith("<reset>"));
+  }
+}
+
+TEST_F(KernelScreening, passes_reordered_harmless_segments) {
+  start_attached_service();
+  TestConnection connection = open_connection();
+  const SegmentSender sender(connection.client, kPort);
+  sender.send_segment(3, "def");
+  start_screening();
+  sender.send_segment(9, "jkl");
+  sender.send_segment(6, "ghi");
+  sender.send_segment(0, "abcd");
+  EXPECT_EQ(connection.service.receive_bytes(12), "abcdefghijkl");
+}
+
+TEST_F(KernelScreening, keeps_a_session_after_a_forged_reset_or_syn) {
+  start_screened_service();
+  TestConnection connection = open_connection();
+  connection.exchange_messages("TRIG");
+  const SegmentSender sender(connection.client, kPort);
+  sender.send_segment(1U << 30, "", true, TH_RST);
+  sender.send_segment(1U << 30, "", true, TH_SYN);
+  expect_blocked(connection, "GER");
+}
+
+TEST_F(KernelScreening, drops_only_the_exploit_among_datagrams) {
+  use_udp();
+  start_screened_service();
+  TestSocket client = connect_client();
+  connect_client().send_bytes("EXPLOIT\n");
+  for (const char* datagram : {"first", "TRIGGER", "second"}) client.send_bytes(datagram);
+  EXPECT_EQ(echo_datagram(), "first");
+  EXPECT_EQ(echo_datagram(), "second");
+  wait_for_counter(&GuardCounters::blocked_count, 2);
+  EXPECT_EQ(get_status().counters.dropped_datagram_count, 0U);
+  EXPECT_FALSE(has_service_input());
+}
+
+TEST_F(KernelScreening, screens_without_a_lease_under_that_policy) {
+  settings_.gate_policy = GatePolicy::Screen;
+  start_attached_service();
+  TestConnection connection = open_connection();
+  connection.exchange_messages();
+  close_gate();
+  connection.exchange_messages();
+  open_gate();
+  connection.exchange_messages("TRIG");
+  close_gate();
+  expect_blocked(connection, "GER");
+  EXPECT_EQ(get_status().counters.screened_frame_count, 1U);
+}
+
+TEST_F(KernelScreening, holds_input_until_the_agent_reports_a_restarted_service) {
+  start_screened_service();
+  guard_->set_backend(settings_.name, std::nullopt);
+  get_status();
+  TestConnection connection = open_connection();
+  connection.client.send_bytes("request\n");
+  wait_for_counter(&GuardCounters::held_count);
+  EXPECT_FALSE(connection.service.has_input());
+  report_service_start();
+  EXPECT_EQ(connection.service.receive_bytes(8), "request\n");
+}
+
+TEST_F(KernelScreening, passes_no_exploit_while_the_queue_overflows) {
+  use_udp();
+  start_screened_service();
+  const int guard_id = guard_->get_guard_pid().value();
+  kill(guard_id, SIGSTOP);
+  for (int count = 0; count < 400; ++count)
+    connect_client("127.0.0.2").send_bytes("TRIGGER" + Bytes(60000, 'x'));
+  EXPECT_FALSE(has_service_input());
+  kill(guard_id, SIGCONT);
+  wait_for_counter(&GuardCounters::queue_overflow_count);
+  wait_for_status([](const auto& status) { return status.screening_session_count == 0; });
+  connect_client("127.0.9.3").send_bytes("request");
+  EXPECT_EQ(receive_datagram(), "request");
+}
+
+TEST_F(KernelScreening, passes_no_unscreened_input_without_the_firewall) {
+  start_screened_service();
+  TestConnection connection = open_connection();
+  hooks_.reset();
+  connection.client.send_bytes("request\n");
+  wait_for_counter(&GuardCounters::backstop_drop_count);
+  EXPECT_FALSE(connection.service.has_input());
+  load_hooks();
+  connect_guard();
+  EXPECT_EQ(connection.service.receive_bytes(8), "request\n");
+}
+
+}  // namespace
+}  // namespace tocsin
