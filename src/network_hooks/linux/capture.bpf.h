@@ -29,9 +29,6 @@ struct {
   __uint(pinning, LIBBPF_PIN_BY_NAME);
 } network_samples SEC(".maps");
 
-// Keeps the compiler from moving a bounds check to another register than the helper's argument.
-#define PIN_REGISTER(variable) asm volatile("" : "+r"(variable))
-
 static __always_inline __u32 select_ring(const struct Service* service, __u32 ring_index) {
   const struct ServiceFault* fault = bpf_map_lookup_elem(&service_faults, &service->id);
   if (!fault) return ring_index;
@@ -47,11 +44,9 @@ static __always_inline __u32 select_ring(const struct Service* service, __u32 ri
 static __noinline void append_record(const struct Service* service, __u32 ring_index,
                                      const struct CaptureRecord* header, struct __sk_buff* skb,
                                      const void* memory) {
-  __u64 length = header->length;
-  PIN_REGISTER(ring_index);
-  if (ring_index >= kRingCount) return;
-  const __u64 cursor =
-      __sync_fetch_and_add(&service->control->counters.cursors[ring_index], length << 32 | 1);
+  const __u64 length = header->length;
+  const __u64 cursor = __sync_fetch_and_add(
+      &service->control->counters.cursors[bound_index(ring_index, 4)], length << 32 | 1);
   const __u32 number = cursor, position = cursor >> 32;
   const __u32 main_block_count = service->attachment->main_block_count;
   const __u32 first_index = get_first_block_index(ring_index, main_block_count);
@@ -60,10 +55,10 @@ static __noinline void append_record(const struct Service* service, __u32 ring_i
   struct CaptureBlock* block = bpf_map_lookup_elem(service->blocks, &block_index);
   if (!block) return;
   __u8* destination = &block->data[position % kBlockDataBytes];
-  PIN_REGISTER(length);
-  if (length > kMaxRecordBytes) return;
-  if (length > 0 && (memory ? bpf_probe_read_kernel(destination, length, memory)
-                            : bpf_skb_load_bytes(skb, header->data_position, destination, length)))
+  const __u64 bounded_length = bound_length(length, kMaxRecordBytes);
+  if (length > 0 &&
+      (memory ? bpf_probe_read_kernel(destination, bounded_length, memory)
+              : bpf_skb_load_bytes(skb, header->data_position, destination, bounded_length)))
     return;
   block_index = first_index + (number / kBlockRecordCount & index_mask);
   block = bpf_map_lookup_elem(service->blocks, &block_index);
@@ -86,22 +81,39 @@ static __always_inline struct CaptureRecord make_record(const struct Service* se
                                 .kind = kind};
 }
 
-// datagram_length is that of each datagram that the kernel has merged into the packet, or 0.
+// One step of append_payload. Returns whether the payload has ended.
+GLOBAL_FUNCTION int append_payload_part(struct __sk_buff* skb, __u32 attachment_id,
+                                        __u32 ring_index, struct CaptureRecord* record,
+                                        __u32 end_offset) {
+  struct Service service;
+  if (!record || !open_service(attachment_id, &service)) return 1;
+  const __u32 remaining_length = end_offset - record->data_position;
+  const __u32 datagram_length = record->kind >= kDatagramRecord ? skb->gso_size : 0;
+  const int is_merged = datagram_length > 0 && datagram_length <= kMaxRecordBytes;
+  const __u32 max_length = is_merged ? datagram_length : kMaxRecordBytes;
+  record->length = remaining_length < max_length ? remaining_length : max_length;
+  if (is_merged) record->initial_sequence = record->length;
+  append_record(&service, ring_index, record, skb, 0);
+  record->data_position += max_length;
+  if (!is_merged) record->sequence += max_length;
+  return remaining_length <= max_length;
+}
+
+// A long payload needs several records, and so do the datagrams that the kernel has merged.
 static __always_inline void append_payload(const struct Service* service, __u32 ring_index,
                                            struct CaptureRecord* record, struct __sk_buff* skb,
-                                           __u32 length, __u32 datagram_length) {
-  const __u32 end_offset = record->data_position + length;
-  __u32 step = datagram_length && datagram_length <= kMaxRecordBytes ? datagram_length : 0;
+                                           __u32 length) {
   ring_index = select_ring(service, ring_index);
-  for (int count = 0; count < kMaxPacketRecordCount; ++count) {
-    const __u32 remaining_length = end_offset - record->data_position;
-    const __u32 max_length = step ? step : kMaxRecordBytes;
-    record->length = remaining_length < max_length ? remaining_length : max_length;
-    if (step) record->initial_sequence = record->length;
+  if (length <= kMaxRecordBytes && (record->kind == kInputRecord || !skb->gso_size)) {
+    record->length = length;
     append_record(service, ring_index, record, skb, 0);
-    if (remaining_length <= max_length) return;
-    record->data_position += max_length;
-    if (!step) record->sequence += max_length;
+    return;
+  }
+  const __u32 end_offset = record->data_position + length;
+  for (int count = 0; count < kMaxPacketRecordCount; ++count) {
+    if (append_payload_part(skb, service->attachment->attachment_id, ring_index, record,
+                            end_offset))
+      return;
   }
   __sync_fetch_and_add(&service->control->counters.uncaptured_packet_count, 1);
 }
@@ -133,7 +145,7 @@ static __always_inline void capture_datagram(const struct Service* service, stru
   const __u32 hash = packet->flow.client_address[3] + packet->flow.client_port * 0x9e3779b1U +
                      (__u32)(service->time_ns >> 36) * 0x85ebca6bU;
   record.flags = draw_sample(service, (hash ^ hash >> 15) * 0xc2b2ae35U);
-  append_payload(service, kMainRing, &record, skb, length, skb->gso_size);
+  append_payload(service, kMainRing, &record, skb, length);
   if (is_input) count_input(service, packet, record.flags);
 }
 
@@ -162,17 +174,16 @@ static __always_inline void save_head(struct bpf_sock* socket, const struct Capt
   struct SavedHead* head =
       bpf_sk_storage_get(&network_heads, socket, 0, is_first ? BPF_SK_STORAGE_GET_F_CREATE : 0);
   if (!head || head->is_full) return;
-  __u64 offset = head->length & ~7;
+  const __u64 offset = head->length;
   const __u64 end_offset = offset + sizeof(struct SavedMessage) + length;
-  PIN_REGISTER(offset);
-  PIN_REGISTER(length);
   head->is_full = 1;
-  if (offset > kSavedHeadBytes - sizeof(struct SavedMessage) || length == 0 ||
-      length > kSavedHeadBytes || end_offset > kSavedHeadBytes)
-    return;
-  struct SavedMessage* message = (struct SavedMessage*)&head->bytes[offset];
+  if (end_offset > kSavedHeadBytes) return;
+  struct SavedMessage* message =
+      (struct SavedMessage*)&head->bytes[bound_index(offset, kSavedHeadBytes) & ~7];
   *message = (struct SavedMessage){record->sequence, length, record->kind};
-  if (bpf_skb_load_bytes(skb, record->data_position, message + 1, length)) return;
+  if (bpf_skb_load_bytes(skb, record->data_position, message + 1,
+                         bound_length(length, kSavedHeadBytes)))
+    return;
   head->length = (end_offset + 7) & ~7;
   head->is_full = 0;
 }
@@ -236,7 +247,7 @@ static __always_inline void capture_segment(const struct Service* service, struc
     record.initial_sequence = record.sequence;
     record.flags = kUnanchoredRecord | draw_sample(service, bpf_get_prandom_u32());
   }
-  append_payload(service, ring_index, &record, skb, packet->payload_length, 0);
+  append_payload(service, ring_index, &record, skb, packet->payload_length);
   count_input(service, packet, record.flags);
 }
 

@@ -13,12 +13,15 @@ static __always_inline long read_packet_bytes(const void* skb, __u32 offset, voi
   return bpf_skb_load_bytes(skb, offset, destination, length);
 }
 
-static __always_inline int parse_packet(struct __sk_buff* skb, int is_input,
-                                        struct PacketHeader* packet) {
-  return parse_packet_header(read_packet_bytes, skb, skb->len, is_input, packet);
+GLOBAL_FUNCTION int parse_packet(struct __sk_buff* skb, int is_input, struct PacketHeader* packet) {
+  if (!packet) return 0;
+  return is_input ? parse_packet_header(read_packet_bytes, skb, skb->len, 1, packet)
+                  : parse_packet_header(read_packet_bytes, skb, skb->len, 0, packet);
 }
 
-static __noinline int contains_address(const struct NetworkList* list, const __u32* address) {
+GLOBAL_FUNCTION int contains_client(const struct NetworkList* list, const struct FlowKey* flow) {
+  if (!list || !flow) return 0;
+  const __u32* address = flow->client_address;
   for (__u32 index = 0; index < kNetworkListCapacity && index < list->count; ++index) {
     const struct MaskedNetwork* network = &list->networks[index];
     __u32 difference = 0;
@@ -53,10 +56,10 @@ static __always_inline enum Admission admit_packet(const struct Service* service
   if (is_unrestricted(service) || !has_input(packet) || skb->mark == service->attachment->own_mark)
     return kServe;
   if (!policy->is_started) return kHold;
-  const struct ServicePort* port = find_port(service, packet->protocol, packet->flow.service_port);
-  const int can_screen = port && port->can_screen;
+  const int can_screen =
+      classify_port(policy, packet->protocol, packet->flow.service_port) == kScreenedPort;
   if (service->time_ns >= policy->open_deadline_ns &&
-      !contains_address(&policy->exempt_networks, packet->flow.client_address))
+      !contains_client(&policy->exempt_networks, &packet->flow))
     return policy->screens_without_lease && can_screen ? kScreen : kHold;
   return policy->has_filters && can_screen ? kScreen : kServe;
 }
@@ -77,13 +80,12 @@ static __always_inline int must_await_restart(const struct Service* service,
 
 static __always_inline void save_packet_tail(const struct Service* service, struct __sk_buff* skb,
                                              const struct PacketHeader* packet) {
-  __u64 length = (__u64)skb->len - kQueueCopyBytes;
-  PIN_REGISTER(length);
+  const __u64 length = (__u64)skb->len - kQueueCopyBytes;
   if (length == 0 || length > kPacketTailBytes) return;
   struct ServiceControl* control = service->control;
   const __u32 number = __sync_fetch_and_add(&control->counters.packet_tail_count, 1);
   struct PacketTail* tail = &control->packet_tails[number % kPacketTailCount];
-  if (bpf_skb_load_bytes(skb, kQueueCopyBytes, tail->bytes, length)) return;
+  if (bpf_skb_load_bytes(skb, kQueueCopyBytes, tail->bytes, bound_length(length, 64))) return;
   tail->end_sequence = packet->sequence + packet->payload_length;
   tail->length = length;
   tail->flow = packet->flow;
@@ -99,7 +101,7 @@ static __always_inline __u32 select_packet_service(struct __sk_buff* skb,
 
 SEC("socket")
 int match_held_input(struct __sk_buff* skb) {
-  struct PacketHeader packet;
+  struct PacketHeader packet = {};
   struct Service service;
   if (!open_service(select_packet_service(skb, &packet), &service) || !is_enforced(&service))
     return 0;
@@ -111,7 +113,7 @@ int match_held_input(struct __sk_buff* skb) {
 
 // A match can only say yes or no, so the rules find the queue of a held packet bit by bit.
 static __noinline int has_service_id_bit(struct __sk_buff* skb, int bit_index) {
-  struct PacketHeader packet;
+  struct PacketHeader packet = {};
   return select_packet_service(skb, &packet) >> bit_index & 1;
 }
 
@@ -137,8 +139,8 @@ DEFINE_BIT_MATCH(8) DEFINE_BIT_MATCH(9) DEFINE_BIT_MATCH(10) DEFINE_BIT_MATCH(11
 
 // Another socket has taken over the address, so its packets must not be queued.
 static __noinline void release_selector(struct __sk_buff* skb, int is_input) {
-  struct PacketHeader packet;
-  if (is_input ? parse_packet(skb, 1, &packet) : parse_packet(skb, 0, &packet))
+  struct PacketHeader packet = {};
+  if (parse_packet(skb, is_input, &packet))
     correct_selector(make_packet_key(get_socket_namespace(skb), &packet), 0);
 }
 
@@ -146,7 +148,7 @@ static __always_inline int is_denied(const struct Service* service, const struct
                                      const struct PacketHeader* packet) {
   const struct NetworkList* allowed_networks = &service->control->policy.allowed_networks;
   return allowed_networks->count && skb->mark != service->attachment->own_mark &&
-         !contains_address(allowed_networks, packet->flow.client_address);
+         !contains_client(allowed_networks, &packet->flow);
 }
 
 // Returns whether the packet may reach the socket.
@@ -180,7 +182,7 @@ int filter_input(struct __sk_buff* skb) {
     if (may_have_selector(socket->src_port)) release_selector(skb, 1);
     return kPassPacket;
   }
-  struct PacketHeader packet;
+  struct PacketHeader packet = {};
   if (!parse_packet(skb, 1, &packet)) {
     __sync_fetch_and_add(&service.control->counters.uncaptured_packet_count, 1);
     return !is_enforced(&service) ||
@@ -201,7 +203,7 @@ int filter_input(struct __sk_buff* skb) {
 // The service's own clients, such as a stop command, are never held.
 static __noinline void mark_own_packet(const struct Service* service, struct __sk_buff* skb) {
   const struct ServicePolicy* policy = &service->control->policy;
-  struct PacketHeader packet;
+  struct PacketHeader packet = {};
   if (skb->ifindex == kLoopbackIndex && is_enforced(service) &&
       (!is_unrestricted(service) || policy->allowed_networks.count) &&
       parse_packet(skb, 1, &packet) &&
@@ -223,7 +225,7 @@ int capture_output(struct __sk_buff* skb) {
     if (has_service) mark_own_packet(&service, skb);
     return kPassPacket;
   }
-  struct PacketHeader packet;
+  struct PacketHeader packet = {};
   if (!parse_packet(skb, 0, &packet)) return kPassPacket;
   if (packet.payload_length)
     __sync_fetch_and_add(&service.control->counters.output_bytes, packet.payload_length);

@@ -43,6 +43,22 @@ _Static_assert(sizeof(struct ServiceControl) <= sizeof(struct CaptureBlock), "")
 
 enum { kIpv4Family = 2, kBindPortLock = 8, kSelectorCapacity = 16384 };
 
+// These two return their first argument, which the caller has checked, in a form whose range is
+// evident to the verifier of every kernel. `limit` is a power of two.
+static __always_inline __u64 bound_index(__u64 index, __u64 limit) {
+  asm volatile("" : "+r"(index));  // The compiler would omit the mask.
+  return index & (limit - 1);
+}
+
+// From 1 to `limit`.
+static __always_inline __u64 bound_length(__u64 length, __u64 limit) {
+  return bound_index(length - 1, limit) + 1;
+}
+
+// The verifier checks such a function once, and not for each path that reaches it. Functions with
+// loops would otherwise exceed its limit. A pointer argument counts as possibly null.
+#define GLOBAL_FUNCTION __noinline
+
 struct PortSet {
   __u8 contains_port[1 << 16];
 };
@@ -122,7 +138,7 @@ static __always_inline int open_service(__u32 attachment_id, struct Service* ser
 static __always_inline __u8* get_port_flag(__u16 port) {
   const __u32 index = 0;
   struct PortSet* ports = bpf_map_lookup_elem(&network_ports, &index);
-  return ports ? &ports->contains_port[port] : 0;
+  return ports ? &ports->contains_port[bound_index(port, 1 << 16)] : 0;
 }
 
 static __always_inline int may_have_selector(__u16 port) {
@@ -169,10 +185,10 @@ static __always_inline void correct_selector(struct SelectorKey key, __u32 attac
 }
 
 // Returns the attachment_id of the innermost service whose cgroup has created the socket, or 0.
-static __always_inline __u32 find_socket_service(struct bpf_sock* socket) {
+GLOBAL_FUNCTION __u32 find_socket_service(struct __sk_buff* skb) {
   __u32 service_id = 0;
   for (int level = 1; level <= kMaxCgroupLevel; ++level) {
-    const __u64 cgroup_id = bpf_sk_ancestor_cgroup_id(socket, level);
+    const __u64 cgroup_id = bpf_skb_ancestor_cgroup_id(skb, level);
     if (cgroup_id == 0) break;
     const __u32* entry = bpf_map_lookup_elem(&service_cgroups, &cgroup_id);
     if (entry) service_id = *entry;
@@ -216,7 +232,7 @@ static __always_inline struct SocketState* get_socket_state(struct __sk_buff* sk
                                                             struct bpf_sock* socket) {
   struct SocketState* state = bpf_sk_storage_get(&network_sockets, socket, 0, 0);
   if (state && is_attached(state->attachment_id)) return state;
-  const __u32 attachment_id = find_socket_service(socket);
+  const __u32 attachment_id = find_socket_service(skb);
   if (!attachment_id) return 0;
   struct SocketState initial = {.attachment_id = attachment_id};
   if (socket->protocol == kIpProtocolUdp) {
@@ -242,13 +258,15 @@ static __always_inline struct SocketState* get_socket_state(struct __sk_buff* sk
   return state;
 }
 
-static __always_inline const struct ServicePort* find_port(const struct Service* service,
-                                                           __u32 protocol, __u32 port) {
-  for (int index = 0; index < kPortListCapacity; ++index) {
-    const struct ServicePort* entry = &service->control->policy.ports[index];
-    if (entry->port == port && entry->protocol == protocol) return entry;
+enum PortKind { kUnlistedPort, kListedPort, kScreenedPort };
+
+GLOBAL_FUNCTION int classify_port(const struct ServicePolicy* policy, __u32 protocol, __u32 port) {
+  for (int index = 0; policy && index < kPortListCapacity; ++index) {
+    const struct ServicePort* entry = &policy->ports[index];
+    if (entry->port == port && entry->protocol == protocol)
+      return entry->can_screen ? kScreenedPort : kListedPort;
   }
-  return 0;
+  return kUnlistedPort;
 }
 
 // A UDP socket that is connected, or whose port the kernel chose, receives replies, unless the
@@ -257,5 +275,6 @@ static __always_inline int is_server_socket(const struct Service* service, struc
                                             const struct SocketState* state) {
   if (socket->protocol != kIpProtocolUdp) return state->is_server;
   return (state->is_server && socket->state != BPF_TCP_ESTABLISHED) ||
-         find_port(service, kIpProtocolUdp, socket->src_port);
+         classify_port(&service->control->policy, kIpProtocolUdp, socket->src_port) !=
+             kUnlistedPort;
 }

@@ -13,7 +13,7 @@ enum {
   kMaxRecordBytes = 8 << 10,     // A longer payload has several records.
   kSessionHeadBytes = 16 << 10,  // A connection's input below this offset goes to kHeadRing.
   kReplyPrefixBytes = 4 << 10,   // Of each reply.
-  kSavedHeadBytes = 960,         // See kSavedHeadRecord.
+  kSavedHeadBytes = 1 << 10,     // See kSavedHeadRecord.
   kNetworkListCapacity = 64,
   kPortListCapacity = 8,
   kQueueCopyBytes = 65531,  // NFQUEUE truncates a longer packet.

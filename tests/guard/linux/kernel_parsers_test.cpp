@@ -61,7 +61,7 @@ Bytes generate_packet(Generator& generator, std::uint8_t protocol, ByteView payl
   for (std::size_t count = generator() % (kMaxExtensionHeaderCount + 1); count > 0; --count) {
     const std::uint8_t type = std::array{0, 43, 44, 60}[generator() % 4];
     const std::size_t length = type == 44 ? 0 : generator() % 3;
-    transport = Bytes{char(protocol), char(length)} + Bytes(6 + 8 * length, '\0') + transport;
+    transport.insert(0, Bytes{char(protocol), char(length)} + Bytes(6 + 8 * length, '\0'));
     protocol = type;
   }
   Bytes header = generate_bytes(generator, 40);
@@ -255,51 +255,62 @@ RC_GTEST_PROP(SessionAssembly, rebuilds_the_stream_and_marks_each_gap,
   RC_ASSERT(is_rebuilt == is_captured);
 }
 
-// A receiver that discards any segment at will, behind a ScreenedStream.
+// A receiver that may discard any segment, behind a ScreenedStream.
+struct ReceiverModel {
+  // Returns false after a conflict.
+  bool receive_segment(const Segment& segment, bool is_lossy) {
+    using Action = ScreenedStream::Action;
+    const auto [action, release_offset] =
+        stream.add_segment(first_sequence + segment.offset, segment.payload, false);
+    if (action == Action::Conflict) return false;
+    if (action == Action::Pass) deliver_segment(segment, is_lossy);
+    if (action == Action::Hold) held_segments.emplace(release_offset, segment);
+    stream.take_input([&](ByteView input) { taken += input; });
+    const std::size_t waiting_count = taken.size() - approved_count;
+    const std::size_t count = is_lossy ? generator() % (waiting_count + 1) : waiting_count;
+    stream.approve_input(count);
+    approved_count += count;
+    while (!held_segments.empty() && stream.is_approved(held_segments.begin()->first))
+      deliver_segment(held_segments.extract(held_segments.begin()).mapped(), is_lossy);
+    const auto receive_next = static_cast<std::uint32_t>(first_sequence + readable.size());
+    RC_ASSERT(stream.matches_socket(receive_next));
+    if (generator() % 3 == 0) stream.acknowledge(receive_next);
+    return true;
+  }
+
+  void deliver_segment(const Segment& segment, bool is_lossy) {
+    if (is_lossy && generator() % 4 == 0) return;
+    for (std::size_t index = 0; index < segment.payload.size(); ++index)
+      socket_bytes[segment.offset + index] = segment.payload[index];
+    while (socket_bytes.contains(readable.size())) readable += socket_bytes[readable.size()];
+    RC_ASSERT(ByteView(taken).substr(0, approved_count).starts_with(readable));
+  }
+
+  Generator& generator;
+  std::uint32_t first_sequence = UINT32_MAX - generator() % 400;
+  ScreenedStream stream{first_sequence};
+  std::multimap<std::int64_t, Segment> held_segments;
+  std::map<std::size_t, char> socket_bytes;
+  Bytes taken;
+  Bytes readable;
+  std::size_t approved_count = 0;
+};
+
 RC_GTEST_PROP(ScreenedStream, makes_only_approved_bytes_readable,
               (std::uint32_t seed, bool has_forgeries)) {
-  using Action = ScreenedStream::Action;
   Generator generator(seed);
   for (int round = 0; round < 30; ++round) {
-    const std::uint32_t first_sequence = UINT32_MAX - generator() % 400;
     const Bytes text = generate_bytes(generator, 1 + generator() % 200);
-    ScreenedStream stream(first_sequence);
-    std::multimap<std::int64_t, Segment> held_segments;
-    std::map<std::size_t, char> socket_bytes;
-    Bytes taken;
-    Bytes readable;
-    std::size_t approved_count = 0;
-    bool has_conflict = false;
-    const auto deliver = [&](const Segment& segment, bool may_discard) {
-      if (may_discard && generator() % 4 == 0) return;
-      for (std::size_t index = 0; index < segment.payload.size(); ++index)
-        socket_bytes[segment.offset + index] = segment.payload[index];
-      while (socket_bytes.contains(readable.size())) readable += socket_bytes[readable.size()];
-      RC_ASSERT(ByteView(taken).substr(0, approved_count).starts_with(readable));
-    };
+    ReceiverModel receiver{generator};
+    bool is_usable = true;
     // The second pass stands for the retransmissions.
     for (const bool is_lossy : {true, false}) {
       for (Segment segment : generate_segments(generator, text)) {
         if (has_forgeries && generator() % 30 == 0) segment.payload[0] ^= 1;
-        const auto [action, release_offset] =
-            stream.add_segment(first_sequence + segment.offset, segment.payload, false);
-        has_conflict |= action == Action::Conflict;
-        if (has_conflict) break;
-        if (action == Action::Pass) deliver(segment, is_lossy);
-        if (action == Action::Hold) held_segments.emplace(release_offset, segment);
-        stream.take_input([&](ByteView input) { taken += input; });
-        const std::size_t waiting_count = taken.size() - approved_count;
-        const std::size_t count = is_lossy ? generator() % (waiting_count + 1) : waiting_count;
-        stream.approve_input(count);
-        approved_count += count;
-        while (!held_segments.empty() && stream.is_approved(held_segments.begin()->first))
-          deliver(held_segments.extract(held_segments.begin()).mapped(), is_lossy);
-        const auto receive_next = static_cast<std::uint32_t>(first_sequence + readable.size());
-        RC_ASSERT(stream.matches_socket(receive_next));
-        if (generator() % 3 == 0) stream.acknowledge(receive_next);
+        is_usable = is_usable && receiver.receive_segment(segment, is_lossy);
       }
     }
-    RC_ASSERT(has_forgeries || readable == text);
+    RC_ASSERT(has_forgeries || receiver.readable == text);
   }
 }
 

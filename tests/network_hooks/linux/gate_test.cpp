@@ -1,3 +1,5 @@
+#include <linux/capability.h>
+
 #include <csignal>
 
 #include "tests/network_hooks/linux/kernel_fixture.h"
@@ -312,6 +314,29 @@ TEST_F(KernelGate, reports_detached_hooks_and_an_ended_loader) {
   wait_for_status([](const auto& status) { return status.listen_error.starts_with("the loader"); });
   load_hooks();
   connect_guard();
+  close_gate();
+  expect_input_waits_for_gate(open_connection());
+}
+
+TEST_F(KernelGate, needs_at_most_a_quarter_of_the_verifiers_instruction_limit) {
+  std::vector<std::size_t> instruction_counts;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fdinfo")) {
+    const std::string text = read_file(entry.path()).value_or("");
+    constexpr std::string_view kKey = "verified_insns:";  // From Linux 5.16.
+    if (const std::size_t offset = text.find(kKey); offset != std::string::npos)
+      instruction_counts.push_back(std::stoul(text.substr(offset + kKey.size())));
+  }
+  if (instruction_counts.empty()) GTEST_SKIP() << "the kernel does not report the count";
+  EXPECT_LT(std::ranges::max(instruction_counts), 250'000U);
+  fmt::print("max_instruction_count={}\n", std::ranges::max(instruction_counts));
+}
+
+TEST_F(KernelGate, leaves_the_guard_of_a_root_agent_unable_to_change_the_firewall) {
+  options_.guard_command.clear();
+  start_attached_service();
+  const std::string status = require_value(read_file(fmt::format("/proc/{}/status", *guard_->get_guard_pid())));
+  const std::uint64_t capabilities = std::stoull(status.substr(status.find("CapPrm:") + 7), nullptr, 16);
+  EXPECT_EQ(capabilities & CAP_TO_MASK(CAP_NET_ADMIN), 0U);
   close_gate();
   expect_input_waits_for_gate(open_connection());
 }

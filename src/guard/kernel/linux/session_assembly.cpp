@@ -16,7 +16,7 @@ constexpr std::uint32_t kMaxUnanchoredOffset = 1 << 20;
 
 struct RecordGroup {
   CapturedSession session;
-  std::vector<const CapturedRecord*> records;  // The latest first.
+  std::vector<const CapturedRecord*> records;
 };
 
 // Input, or a reply at the offset of the input that it follows.
@@ -35,7 +35,8 @@ struct ConnectionMessages {
 std::list<RecordGroup> group_records(std::span<const CapturedRecord> records) {
   std::list<RecordGroup> groups;
   std::map<std::pair<Protocol, FlowKey>, RecordGroup*> latest_groups;
-  for (auto record = records.rbegin(); record != records.rend(); ++record) {
+  for (std::size_t index = records.size(); index-- > 0;) {
+    const CapturedRecord* record = &records[index];
     const CaptureRecord& header = record->header;
     if (header.kind == kOpenRecord) continue;
     const Protocol protocol = header.kind >= kDatagramRecord ? Protocol::Udp : Protocol::Tcp;
@@ -46,11 +47,12 @@ std::list<RecordGroup> group_records(std::span<const CapturedRecord> records) {
         (protocol == Protocol::Tcp &&
          header.initial_sequence - group->session.initial_sequence > max_distance))
       group = &groups.emplace_back(RecordGroup{{protocol, header.flow, header.initial_sequence}});
-    group->records.push_back(&*record);
+    group->records.push_back(record);
     group->session.start_time = record->get_time();
     group->session.is_closed |= header.kind == kCloseRecord;
     group->session.is_sampled |= (header.flags & kSampledRecord) != 0;
   }
+  for (RecordGroup& group : groups) std::ranges::reverse(group.records);
   groups.sort([](const RecordGroup& left, const RecordGroup& right) {
     return left.session.start_time < right.session.start_time;
   });
@@ -62,10 +64,10 @@ std::vector<SessionEvent> list_datagrams(const RecordGroup& group) {
   std::vector<SessionEvent> events;
   Bytes datagram;
   TimePoint time;
-  for (auto next = group.records.rbegin(); next != group.records.rend(); ++next) {
-    const auto& [header, data] = **next;
-    if (header.sequence == 0 || (*next)->get_time() != time) datagram.clear();
-    time = (*next)->get_time();
+  for (const CapturedRecord* record : group.records) {
+    const auto& [header, data] = *record;
+    if (header.sequence == 0 || record->get_time() != time) datagram.clear();
+    time = record->get_time();
     if (header.sequence == datagram.size()) datagram += data;
     if (datagram.size() != header.initial_sequence) continue;
     events.push_back({header.kind == kDatagramRecord ? Type::Input : Type::Reply,
@@ -93,13 +95,13 @@ ConnectionMessages parse_saved_head(const CapturedRecord& record, TimePoint time
 ConnectionMessages list_messages(const RecordGroup& group) {
   ConnectionMessages messages;
   const CapturedRecord* saved_head = nullptr;
-  for (auto next = group.records.rbegin(); next != group.records.rend(); ++next) {
-    const auto& [header, data] = **next;
+  for (const CapturedRecord* record : group.records) {
+    const auto& [header, data] = *record;
     const Message message{header.sequence - group.session.initial_sequence, data,
-                          (*next)->get_time()};
+                          record->get_time()};
     if (header.kind == kInputRecord) messages.inputs.push_back(message);
     if (header.kind == kReplyRecord) messages.replies.push_back(message);
-    if (header.kind == kSavedHeadRecord) saved_head = *next;
+    if (header.kind == kSavedHeadRecord) saved_head = record;
   }
   if (saved_head != nullptr) {
     auto [inputs, replies] = parse_saved_head(*saved_head, group.session.start_time);
@@ -159,8 +161,9 @@ std::vector<CapturedSession> assemble_sessions(std::span<const CapturedRecord> r
       is_consistent &= first_version.insert(offset, bytes, time);
     if (!is_consistent) {
       SegmentMap last_version;
-      for (auto input = inputs.rbegin(); input != inputs.rend(); ++input)
-        last_version.insert(input->offset, input->bytes, input->time);
+      std::for_each(inputs.rbegin(), inputs.rend(), [&](const Message& input) {
+        last_version.insert(input.offset, input.bytes, input.time);
+      });
       sessions.emplace_back(group.session).events = list_stream_events(last_version, replies);
     }
     sessions.emplace_back(group.session).events = list_stream_events(first_version, replies);

@@ -1,6 +1,7 @@
 #include "platform/proxy_confinement.h"
 
 #include <fcntl.h>
+#include <linux/capability.h>
 #include <linux/netlink.h>
 #include <linux/sockios.h>
 #include <sched.h>
@@ -8,6 +9,7 @@
 #include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <array>
@@ -43,9 +45,23 @@ constexpr std::uint64_t kThreadCloneFlags = CLONE_VM | CLONE_FS | CLONE_FILES | 
                                             CLONE_SIGHAND | CLONE_THREAD | CLONE_SETTLS |
                                             CLONE_PARENT_SETTID | CLONE_CHILD_CLEARTID;
 
+// With it, the socket of a packet queue would also accept changes of the firewall.
+Result<> drop_network_administration() {
+  __user_cap_header_struct header{_LINUX_CAPABILITY_VERSION_3};
+  std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> data{};
+  if (syscall(SYS_capget, &header, data.data()) != 0)
+    return make_system_error("cannot read the capabilities");
+  if ((data[0].permitted & CAP_TO_MASK(CAP_NET_ADMIN)) == 0) return {};
+  data[0].effective &= ~CAP_TO_MASK(CAP_NET_ADMIN);
+  data[0].permitted &= ~CAP_TO_MASK(CAP_NET_ADMIN);
+  if (syscall(SYS_capset, &header, data.data()) == 0) return {};
+  return make_system_error("cannot drop CAP_NET_ADMIN");
+}
+
 }  // namespace
 
 Result<> confine_proxy_process() {
+  TOCSIN_RETURN_IF_ERROR(drop_network_administration());
   using Condition = ArgumentCondition::Kind;
   SeccompPolicy policy(SyscallAction::return_error(EPERM));
   for (const int number : kAllowedCalls) policy.add_rule(kAllowSyscall, number);
