@@ -334,8 +334,10 @@ TEST_F(KernelGate, needs_at_most_a_quarter_of_the_verifiers_instruction_limit) {
 TEST_F(KernelGate, leaves_the_guard_of_a_root_agent_unable_to_change_the_firewall) {
   options_.guard_command.clear();
   start_attached_service();
-  const std::string status = require_value(read_file(fmt::format("/proc/{}/status", *guard_->get_guard_pid())));
-  const std::uint64_t capabilities = std::stoull(status.substr(status.find("CapPrm:") + 7), nullptr, 16);
+  const std::string status =
+      require_value(read_file(fmt::format("/proc/{}/status", *guard_->get_guard_pid())));
+  const std::uint64_t capabilities =
+      std::stoull(status.substr(status.find("CapPrm:") + 7), nullptr, 16);
   EXPECT_EQ(capabilities & CAP_TO_MASK(CAP_NET_ADMIN), 0U);
   close_gate();
   expect_input_waits_for_gate(open_connection());

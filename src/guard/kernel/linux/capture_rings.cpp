@@ -111,7 +111,9 @@ void sort_records(std::vector<CapturedRecord>& records) {
     return std::tie(header.time_ns, header.commit_number, header.data_position, header.kind);
   };
   std::ranges::sort(records, {}, get_key);
-  const auto is_same = [&](const auto& left, const auto& right) { return get_key(left) == get_key(right); };
+  const auto is_same = [&](const auto& left, const auto& right) {
+    return get_key(left) == get_key(right);
+  };
   records.erase(std::unique(records.begin(), records.end(), is_same), records.end());
 }
 
