@@ -42,10 +42,11 @@ static __always_inline int is_unrestricted(const struct Service* service) {
   return policy->is_started && !policy->has_filters && service->time_ns < policy->open_deadline_ns;
 }
 
-// Handshakes and acknowledgements always pass, so replies keep flowing.
+// Handshakes and acknowledgements always pass, so replies keep flowing. A reset is queued so that
+// it does not overtake held input.
 static __always_inline int has_input(const struct PacketHeader* packet) {
   return packet->protocol == kIpProtocolUdp || packet->payload_length ||
-         (packet->tcp_flags & (kTcpFin | kTcpUrgent));
+         (packet->tcp_flags & (kTcpFin | kTcpUrgent | kTcpReset));
 }
 
 // Corresponds to Gate::admit_client. Applies only if is_enforced.
@@ -157,7 +158,8 @@ static __noinline int enforce_policy(const struct Service* service, struct __sk_
   struct ServiceCounters* counters = &service->control->counters;
   const enum Admission admission = admit_packet(service, skb, packet);
   if (!is_enforced(service)) {
-    if (admission == kHold) __sync_fetch_and_add(&counters->would_hold_count, 1);
+    if (admission == kHold && !(packet->tcp_flags & kTcpReset))
+      __sync_fetch_and_add(&counters->would_hold_count, 1);
     return 1;
   }
   if (is_denied(service, skb, packet)) {
@@ -166,7 +168,9 @@ static __noinline int enforce_policy(const struct Service* service, struct __sk_
   }
   const int has_verdict = skb->mark == service->attachment->verdict_mark;
   if (has_verdict || skb->mark == service->attachment->own_mark) skb->mark = 0;
-  if (admission == kServe || (admission == kScreen && has_verdict)) return 1;
+  if (admission == kServe || (admission == kScreen && has_verdict) ||
+      (packet->tcp_flags & kTcpReset))
+    return 1;
   __sync_fetch_and_add(&counters->backstop_drop_count, 1);
   return 0;
 }

@@ -7,7 +7,6 @@ namespace tocsin {
 namespace {
 
 using testing::ElementsAre;
-using testing::IsEmpty;
 
 class KernelCapture : public KernelFixture {
  protected:
@@ -100,7 +99,6 @@ TEST_F(KernelCapture, keeps_the_login_of_an_idle_connection_while_the_rings_wrap
   connection.exchange_messages("login\n", "welcome\n");
   send_bulk_input();
   open_short_connections();
-  ASSERT_THAT(find_session("login\n").messages, IsEmpty());
   connection.exchange_messages("request\n");
   const ObservedSession session = find_session("request\n");
   EXPECT_THAT(session.messages, ElementsAre("login\n", "request\n"));

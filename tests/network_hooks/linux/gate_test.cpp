@@ -49,6 +49,23 @@ TEST_F(KernelGate, holds_input_but_not_handshakes_or_replies) {
   EXPECT_EQ(connection.service.receive_bytes(5), "held\n");
 }
 
+TEST_F(KernelGate, delivers_held_input_before_its_clients_reset) {
+  start_attached_service();
+  close_gate();
+  TestConnection idle = open_connection();
+  enable_reset_on_close(idle.client.get_descriptor());
+  idle.client.close();
+  EXPECT_EQ(idle.service.receive_until_end(), "<reset>");
+  TestConnection connection = open_connection();
+  send_held_input(connection.client);
+  enable_reset_on_close(connection.client.get_descriptor());
+  connection.client.close();
+  wait_for_counter(&GuardCounters::held_count, 2);
+  add_exact_filter({"EXPLOIT\n"});
+  open_gate();
+  EXPECT_EQ(connection.service.receive_until_end(), "held\n<reset>");
+}
+
 TEST_F(KernelGate, holds_ipv6_and_ipv4_clients_of_a_wildcard) {
   settings_.listen.address = "::";
   start_attached_service();

@@ -88,13 +88,29 @@ TEST_F(KernelScreening, passes_an_upload_whose_packets_exceed_what_the_queue_cop
   start_screened_service();
   TestConnection connection = open_connection();
   for (int count = 0; count < 40; ++count) connection.exchange_messages(Bytes(100000, 'x'));
-  // This is a packet of 65,535 bytes.
-  connection.client.send_bytes(Bytes(65476, 'x') + "TRIGGER");
-  EXPECT_THAT(connection.service.receive_until_end(), Not(HasSubstr("TRIGGER")));
-  tcp_info information{};
-  socklen_t length = sizeof(information);
-  getsockopt(connection.client.get_descriptor(), IPPROTO_TCP, TCP_INFO, &information, &length);
-  EXPECT_EQ(information.tcpi_snd_mss, 65483U);
+  // These are packets of 65,535 bytes.
+  const SegmentSender sender(connection.client, kPort);
+  const Bytes padding(65488, 'x');
+  sender.send_segment(0, padding + "TRIGGED");
+  EXPECT_EQ(connection.service.receive_bytes(65495), padding + "TRIGGED");
+  sender.send_segment(65495, padding + "TRIGGER");
+  EXPECT_EQ(connection.service.receive_until_end(), "<reset>");
+}
+
+TEST_F(KernelScreening, passes_uploads_unchanged_while_packets_are_lost) {
+  run_shell(
+      "ip link set lo mtu 1500 gso_max_segs 1; nft 'add table ip loss; add chain ip loss input "
+      "{ type filter hook input priority 0; }; add rule ip loss input tcp dport 7000 "
+      "ip length 1500 numgen inc mod 20 7 drop'");
+  start_attached_service();
+  TestConnection connection = open_connection();
+  for (char letter = 'a'; letter < 'k'; ++letter) {
+    const Bytes upload(40000, letter);
+    connection.client.send_bytes(upload);
+    if (letter == 'c') start_screening();
+    ASSERT_EQ(connection.service.receive_bytes(upload.size()), upload);
+  }
+  EXPECT_GT(get_status().counters.screened_frame_count, 0U);
 }
 
 TEST_F(KernelScreening, passes_the_end_of_the_stream_and_a_late_reply) {

@@ -11,8 +11,7 @@ namespace tocsin {
 namespace {
 
 // The detector asks again after a crash handler has run, and when a search fails.
-constexpr Duration kFrozenCopyLifetime = std::chrono::seconds(5);
-constexpr std::size_t kMaxFrozenCopyCount = 2;
+constexpr Duration kCopyLifetime = std::chrono::seconds(5);
 // A sample includes the reply, and the rest of a request in several packets.
 constexpr Duration kSampleDelay = std::chrono::milliseconds(20);
 // From a record's time until it is visible.
@@ -75,6 +74,7 @@ std::vector<CapturedRecord> CaptureReader::copy_records(const RecordPredicate& i
   std::vector<CapturedRecord> records;
   const RingCursors end = rings_.get_cursors();
   rings_.copy_records(rings_.get_oldest_cursors(end), end, is_selected, records);
+  sort_records(records);
   return records;
 }
 
@@ -82,21 +82,18 @@ std::vector<ObservedSession> CaptureReader::get_recent_sessions() {
   ServiceControl& control = rings_.get_control();
   const TimePoint current_time = get_current_time();
   std::vector<CapturedRecord> records = copy_records([](const CaptureRecord&) { return true; });
-  const std::size_t current_count = records.size();
-  for (const FrozenCopy& copy : frozen_copies_)
-    records.insert(records.end(), copy.records.begin(), copy.records.end());
-  // Without later traffic the kernel has not noticed the fault yet, and freezes the rings then.
-  if (const __u64 freeze_time_ns = load_shared(control.counters.freeze_time_ns);
-      freeze_time_ns > control.policy.resume_time_ns) {
-    if (frozen_copies_.size() == kMaxFrozenCopyCount) frozen_copies_.pop_front();
-    const auto current_records = std::span(records).first(current_count);
-    frozen_copies_.push_back(
-        {current_time + kFrozenCopyLifetime, {current_records.begin(), current_records.end()}});
-    expiry_timer_.start_if_idle(kFrozenCopyLifetime);
-    store_shared(control.policy.resume_time_ns,
-                 std::min<__u64>(freeze_time_ns, current_time.time_since_epoch().count()));
-  }
-  sort_records(records);
+  const bool is_frozen =
+      load_shared(control.counters.freeze_time_ns) > control.policy.resume_time_ns;
+  store_shared(control.policy.resume_time_ns, current_time.time_since_epoch().count());
+  // The kernel notices a fault only with the next packet, so any copy may precede one.
+  RetainedCopy copy{current_time + kCopyLifetime, records};
+  merge_records(frozen_copy_.records, records);
+  merge_records(other_copy_.records, records);
+  if (is_frozen)
+    other_copy_ = std::exchange(frozen_copy_, std::move(copy));
+  else
+    other_copy_ = std::move(copy);
+  expiry_timer_.start_if_idle(kCopyLifetime);
 
   CapturedLog log(service_.settings);
   for (const CapturedSession& session : assemble_sessions(records)) {
@@ -113,9 +110,10 @@ std::vector<ObservedSession> CaptureReader::get_recent_sessions() {
 
 void CaptureReader::discard_expired_copies() {
   const TimePoint current_time = get_current_time();
-  std::erase_if(frozen_copies_, [&](const auto& copy) { return copy.expiry_time <= current_time; });
-  if (!frozen_copies_.empty())
-    expiry_timer_.start(frozen_copies_.front().expiry_time - current_time);
+  for (RetainedCopy* copy : {&frozen_copy_, &other_copy_}) {
+    if (copy->expiry_time <= current_time) *copy = {};
+    if (!copy->records.empty()) expiry_timer_.start(copy->expiry_time - current_time);
+  }
 }
 
 void CaptureReader::handle_sample_notification() {
@@ -140,7 +138,6 @@ void CaptureReader::send_samples() {
   std::vector<CapturedRecord> records = copy_records([&](const CaptureRecord& header) {
     return clients.contains(get_client_address(header.flow));
   });
-  sort_records(records);
 
   CapturedLog log(service_.settings);
   std::vector<const LoggedSession*> samples;

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <deque>
-
 #include "guard/kernel/linux/port_table.h"
 #include "guard/kernel/linux/session_assembly.h"
 #include "guard/service_context.h"
@@ -14,12 +12,12 @@ class CaptureReader {
  public:
   CaptureReader(ServiceContext& service, const PortTable& ports, CaptureRings rings);
 
-  // Also ends a freeze. The frozen records then remain in this object for a few seconds.
+  // Also ends a freeze. The records then remain in this object for a few seconds.
   [[nodiscard]] std::vector<ObservedSession> get_recent_sessions();
   void handle_sample_notification();
 
  private:
-  struct FrozenCopy {
+  struct RetainedCopy {
     TimePoint expiry_time;
     std::vector<CapturedRecord> records;
   };
@@ -31,7 +29,8 @@ class CaptureReader {
   ServiceContext& service_;
   const PortTable& ports_;
   CaptureRings rings_;
-  std::deque<FrozenCopy> frozen_copies_;  // Oldest first.
+  RetainedCopy frozen_copy_;  // The latest that has ended a freeze.
+  RetainedCopy other_copy_;
   EventLoop::Timer expiry_timer_;
   EventLoop::Timer sample_timer_;
   TimePoint sampled_time_;      // Input up to then has been considered for samples.

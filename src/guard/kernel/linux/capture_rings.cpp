@@ -27,6 +27,12 @@ bool await_commit(const CaptureRecord& record, std::uint32_t number, bool is_rec
   return record.time_ns != 0;  // Zeros would pass for the record before number 0.
 }
 
+// The records of one packet have the same time, and ascending numbers.
+constexpr auto kGetOrderKey = [](const CapturedRecord& record) {
+  return std::tuple(record.header.time_ns, record.header.commit_number,
+                    record.header.data_position);
+};
+
 }  // namespace
 
 Result<CaptureRings> CaptureRings::map_file(const FileDescriptor& file,
@@ -104,17 +110,18 @@ bool CaptureRings::copy_ring(std::uint32_t ring_index, std::uint32_t begin, std:
   return is_complete;
 }
 
+// Each ring is nearly in order already, which suits a merge sort.
 void sort_records(std::vector<CapturedRecord>& records) {
-  // The records of one packet have the same time, and consecutive numbers.
-  const auto get_key = [](const CapturedRecord& record) {
-    const CaptureRecord& header = record.header;
-    return std::tie(header.time_ns, header.commit_number, header.data_position, header.kind);
-  };
-  std::ranges::sort(records, {}, get_key);
-  const auto is_same = [&](const auto& left, const auto& right) {
-    return get_key(left) == get_key(right);
-  };
-  records.erase(std::unique(records.begin(), records.end(), is_same), records.end());
+  std::ranges::stable_sort(records, {}, kGetOrderKey);
+}
+
+void merge_records(std::span<const CapturedRecord> other, std::vector<CapturedRecord>& records) {
+  std::vector<CapturedRecord> missing;
+  std::ranges::set_difference(other, records, std::back_inserter(missing), {}, kGetOrderKey,
+                              kGetOrderKey);
+  const auto middle = records.insert(records.end(), std::move_iterator(missing.begin()),
+                                     std::move_iterator(missing.end()));
+  std::ranges::inplace_merge(records, middle, {}, kGetOrderKey);
 }
 
 }  // namespace tocsin

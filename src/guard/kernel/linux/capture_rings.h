@@ -65,7 +65,9 @@ class CaptureRings {
   std::uint32_t main_block_count_;
 };
 
-// Orders by time, and removes the second copy of a record.
+// By time.
 void sort_records(std::vector<CapturedRecord>& records);
+// Adds the records of `other` that `records` lacks. Both are sorted.
+void merge_records(std::span<const CapturedRecord> other, std::vector<CapturedRecord>& records);
 
 }  // namespace tocsin

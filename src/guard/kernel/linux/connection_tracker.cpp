@@ -47,6 +47,12 @@ void ConnectionTracker::add_packet(QueuedPacket packet, ByteView payload) {
   waiting_packets_.push_back({std::move(packet), Bytes(payload)});
 }
 
+void ConnectionTracker::add_reset(QueuedPacket packet) {
+  if (!waiting_packets_.empty()) return waiting_packets_.push_back({std::move(packet)});
+  connection_ ? connection_->add_packet(std::move(packet), {}) : packet.accept();
+  query_socket();
+}
+
 void ConnectionTracker::add_reply(const CapturedRecord& record) {
   if (!connection_) return;
   connection_->add_reply(record);
@@ -95,7 +101,10 @@ void ConnectionTracker::accept_packets_without_input(const ConnectionState& sock
         header.sequence + header.payload_length + ((header.tcp_flags & kTcpFin) != 0 ? 1 : 0);
     const bool has_input = has_socket_ ? static_cast<std::int32_t>(end - socket.receive_next) > 0
                                        : header.payload_length > 0;
-    has_input ? waiting_packets_.push_back(std::move(entry)) : entry.packet.accept();
+    const bool is_reset = (header.tcp_flags & kTcpReset) != 0;
+    (is_reset ? !waiting_packets_.empty() : has_input)
+        ? waiting_packets_.push_back(std::move(entry))
+        : entry.packet.accept();
   }
 }
 

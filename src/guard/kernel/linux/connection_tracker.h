@@ -21,6 +21,8 @@ class ConnectionTracker {
                     const FlowLocation& location, Handlers handlers);
 
   void add_packet(QueuedPacket packet, ByteView payload);
+  // It passes after the packets that have arrived before it.
+  void add_reset(QueuedPacket packet);
   void add_reply(const CapturedRecord& record);
   // May call on_end.
   void handle_socket_state(std::uint64_t request_id, const ConnectionState& socket);

@@ -38,6 +38,7 @@ class Attachment {
 
   void handle_packet(QueuedPacket packet, std::optional<ByteView> payload) {
     const PacketHeader& header = packet.get_header();
+    if ((header.tcp_flags & kTcpReset) != 0) return handle_reset(std::move(packet));
     const bool is_syn = (header.tcp_flags & kTcpSyn) != 0;
     if (is_syn && header.payload_length == 0) return holder_.hold_connection(std::move(packet));
     const Admission admission = admit_packet(header);
@@ -75,6 +76,12 @@ class Attachment {
   }
 
  private:
+  // It waits only behind the input of its own connection.
+  void handle_reset(QueuedPacket packet) {
+    if (holder_.has_segment(packet.get_header().flow)) return holder_.hold_input(std::move(packet));
+    screener_ ? screener_->add_reset(std::move(packet)) : packet.accept();
+  }
+
   [[nodiscard]] std::optional<std::size_t> find_screened_listener(
       const PacketHeader& header) const {
     const auto index =

@@ -1,7 +1,5 @@
 #include "guard/kernel/linux/packet_holder.h"
 
-#include <set>
-
 #include "guard/kernel/linux/datagram_pacer.h"
 #include "platform/clock.h"
 
@@ -34,6 +32,7 @@ PacketHolder::PacketHolder(ServiceContext& service, RelayClient& relay, ServiceC
 
 void PacketHolder::hold_input(QueuedPacket packet) {
   ++service_.counters.held_count;
+  if (packet.get_protocol() == Protocol::Tcp) segment_flows_.insert(packet.get_header().flow);
   (packet.get_protocol() == Protocol::Udp ? datagrams_ : segments_)
       .push_back({get_current_time(), std::move(packet)});
   expiry_timer_.start_if_idle(std::min(kExpiryInterval, service_.settings.hold_timeout));
@@ -41,8 +40,12 @@ void PacketHolder::hold_input(QueuedPacket packet) {
 
 void PacketHolder::release_input() {
   for (Entry& entry : std::exchange(segments_, {})) {
-    must_hold_(entry.packet.get_header()) ? segments_.push_back(std::move(entry))
-                                          : entry.packet.repeat();
+    if (must_hold_(entry.packet.get_header())) {
+      segments_.push_back(std::move(entry));
+    } else {
+      segment_flows_.extract(entry.packet.get_header().flow);
+      entry.packet.repeat();
+    }
   }
   if (!datagrams_.empty()) datagram_timer_.start_if_idle();
 }
@@ -65,8 +68,10 @@ void PacketHolder::release_datagrams() {
 
 void PacketHolder::drop_expired_input() {
   const TimePoint current_time = get_current_time();
-  while (!segments_.empty() && segments_.front().arrival_time + kSegmentTimeout <= current_time)
+  while (!segments_.empty() && segments_.front().arrival_time + kSegmentTimeout <= current_time) {
+    segment_flows_.extract(segments_.front().packet.get_header().flow);
     segments_.pop_front();
+  }
   const Duration timeout = service_.settings.hold_timeout;
   while (!datagrams_.empty() && datagrams_.front().arrival_time + timeout <= current_time) {
     datagrams_.pop_front();

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <set>
 
 #include "guard/kernel/linux/relay_client.h"
 
@@ -22,6 +23,9 @@ class PacketHolder {
   void release_input();
   void handle_service_start();
 
+  [[nodiscard]] bool has_segment(const FlowKey& flow) const {
+    return segment_flows_.contains(flow);
+  }
   [[nodiscard]] std::size_t count_flows() const;
 
  private:
@@ -43,6 +47,7 @@ class PacketHolder {
   std::deque<Entry> segments_;
   std::deque<Entry> datagrams_;
   std::deque<Entry> connections_;
+  std::multiset<FlowKey> segment_flows_;  // One for each of segments_.
   TimePoint service_start_time_;
   EventLoop::Timer datagram_timer_;
   EventLoop::Timer connection_timer_;

@@ -34,6 +34,12 @@ void PacketScreener::add_packet(QueuedPacket packet, ByteView payload, std::size
     poll_timer_.start(kMinPollInterval);
 }
 
+void PacketScreener::add_reset(QueuedPacket packet) {
+  const auto entry = sessions_.find({Protocol::Tcp, packet.get_header().flow});
+  if (entry == sessions_.end()) return packet.accept();
+  entry->second.connection->add_reset(std::move(packet));
+}
+
 void PacketScreener::handle_socket_state(const RelayReply& reply) {
   follow_capture();
   const Key key(Protocol::Tcp, reply.flow);

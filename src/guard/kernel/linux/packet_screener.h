@@ -23,6 +23,7 @@ class PacketScreener {
   ~PacketScreener();
 
   void add_packet(QueuedPacket packet, ByteView payload, std::size_t listener_index);
+  void add_reset(QueuedPacket packet);
   void handle_socket_state(const RelayReply& reply);
 
  private:

@@ -55,6 +55,11 @@ bool ScreenedConnection::matches_socket(const ConnectionState& socket) const {
 void ScreenedConnection::add_packet(QueuedPacket packet, ByteView payload) {
   if (has_conflict_) return;
   const PacketHeader& header = packet.get_header();
+  if ((header.tcp_flags & kTcpReset) != 0) {
+    if (!has_held_packet()) return packet.accept();
+    held_packets_.emplace(held_packets_.rbegin()->first, std::move(packet));
+    return;
+  }
   const auto [action, release_offset] =
       stream_.add_segment(header.sequence, payload, (header.tcp_flags & kTcpFin) != 0);
   if (action == ScreenedStream::Action::Pass) packet.accept();
