@@ -223,7 +223,7 @@ socketserver.TCPServer(("", 7000), Handler).serve_forever()
   EXPECT_FALSE(spec.files.contains(unused));
 }
 
-// Debian's unmodified servers and configuration, with empty state and benign requests only.
+// Debian's servers and configuration, with empty state and benign requests only.
 class PackagedServiceTest : public ObservedServiceTest {
  protected:
   static void cover_directories(std::initializer_list<const char*> paths) {
@@ -268,6 +268,11 @@ TEST_F(PackagedServiceTest, dnsmasq_is_recorded_before_any_timeout) {
 TEST_F(PackagedServiceTest, nginx_replica_follows_a_reload_of_an_included_file) {
   constexpr std::uint16_t kHttpPort = 80;
   cover_directories({"/run", "/var/lib/nginx", "/var/log/nginx", "/etc/nginx/conf.d"});
+  // With one worker for each core, the test's duration would depend on the machine.
+  Bytes configuration = require_value(read_file("/etc/nginx/nginx.conf"));
+  configuration.replace(configuration.find("auto;"), 4, "2");
+  require_value(
+      bind_mount(write_service_file("nginx.conf", configuration, 0644), "/etc/nginx/nginx.conf"));
   const auto write_site = [](const char* body) {
     require_value(write_file("/etc/nginx/conf.d/site.conf",
                              fmt::format("server {{ listen 81; return 200 {}; }}", body)));
