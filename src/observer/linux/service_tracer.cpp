@@ -108,7 +108,10 @@ bool ServiceTracer::update_processes(const std::set<int>& process_ids,
     if (!process_ids.contains(task.process_id)) continue;
     task.state = TaskState::Outdated;
     interrupt_task(task_id);
-    if (breakpoint_process_ids_) breakpoint_process_ids_->erase(task.process_id);
+    // It may have mapped its C library since.
+    const auto entry = has_breakpoints_by_process_.find(task.process_id);
+    if (entry != has_breakpoints_by_process_.end() && entry->second)
+      has_breakpoints_by_process_.erase(entry);
     if (!adopted_process_ids.contains(task.process_id) &&
         filters_.get_enforcer().adopt_process(task_id)) {
       adopted_process_ids.insert(task.process_id);
@@ -217,7 +220,7 @@ void ServiceTracer::remove_task(int task_id) {
   filters_.remove_process(task_id);
   tasks_.erase(task_id);
   task_ids_.erase(task_id);
-  if (breakpoint_process_ids_) breakpoint_process_ids_->erase(task_id);
+  has_breakpoints_by_process_.erase(task_id);
 }
 
 void ServiceTracer::handle_event(TaskEvent event) {
@@ -236,7 +239,7 @@ void ServiceTracer::handle_event(TaskEvent event) {
   if (event.kind == TaskEventKind::Exec) {
     if (event.value != task_id) remove_task(event.value);
     task = {task_id};
-    if (breakpoint_process_ids_) breakpoint_process_ids_->erase(task_id);
+    has_breakpoints_by_process_[task_id] = false;
   }
 
   if (event.kind == TaskEventKind::Interrupted) restart_interrupted_syscall(task_id);
@@ -269,9 +272,11 @@ bool ServiceTracer::update_task(const TaskEvent& event, Task& task) {
   const int task_id = event.task_id;
   filters_.handle_event(event);
   const ExecutionFilterEnforcer& enforcer = filters_.get_enforcer();
-  const bool checks_calls = enforcer.checks_calls(task_id);
-  if (checks_calls && !breakpoint_process_ids_) breakpoint_process_ids_.emplace();
-  if (breakpoint_process_ids_ && breakpoint_process_ids_->insert(task.process_id).second)
+  const bool checks_calls =
+      enforcer.checks_calls(task_id) && !filters_.get_exec_check().is_helper_task(task_id);
+  has_checked_calls_ |= checks_calls;
+  const auto [entry, is_new] = has_breakpoints_by_process_.emplace(task.process_id, checks_calls);
+  if (std::exchange(entry->second, checks_calls) != checks_calls || (is_new && has_checked_calls_))
     set_exec_breakpoints(task_id, checks_calls);
 
   const bool stays_traced = !may_detach_ || checks_calls || enforcer.has_patches(task_id);

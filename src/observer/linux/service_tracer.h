@@ -81,8 +81,9 @@ class ServiceTracer {
   TransferKeeper transfers_;
   std::deque<TaskEvent> queued_events_;
   std::map<int, std::string> untraceable_processes_;
-  // The processes whose exec breakpoints match the filters. Null until there has been any.
-  std::optional<std::set<int>> breakpoint_process_ids_;
+  // Without an entry, a process may have inherited exec breakpoints if has_checked_calls_.
+  std::map<int, bool> has_breakpoints_by_process_;
+  bool has_checked_calls_ = false;
   std::optional<TimePoint> detach_retry_time_;
   bool may_detach_ = true;
 };

@@ -349,6 +349,17 @@ TEST_F(AttachedFiltersTest, reports_a_process_that_has_another_tracer_until_that
   expect_checked("stack_memcpy");
 }
 
+TEST_F(AttachedFiltersTest, a_call_check_without_a_module_follows_a_restart_but_no_helper) {
+  ASSERT_THAT(set_checks({{CriticalCall}}, {{"sh", "true"}, {"sh", "sleep"}}), IsEmpty());
+  start_service();
+  EXPECT_EQ(run_command("run_pipeline", "x'; unknownprogram '"), 1);
+  EXPECT_EQ(wait_for_hit(), HitAction::FailedCall);
+  const int child_id = static_cast<int>(run_command("fork_and_execute", "sleep 600").value());
+  ASSERT_TRUE(wait_until([&] { return read_status_field(child_id, "Name") != "service"; }));
+  wait_for_detach(child_id);
+  EXPECT_NE(read_task_state(child_id), 'Z');
+}
+
 TEST_F(AttachedFiltersTest, fails_an_execve_only_if_the_client_adds_a_shell_command) {
   ASSERT_THAT(set_checks({make_check(CriticalCall, program_, "run_shell")},
                          {{"sh", "true"}, {"sh", "true", "cat"}}),
