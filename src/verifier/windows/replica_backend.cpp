@@ -18,10 +18,7 @@ Result<ReplayOutcome> ReplicaBackend::replay_script(const ReplayScript& script,
   if (probes.watch) replica->watch_slots(*probes.watch);
   Result<ReplayOutcome> outcome =
       run_replay(*replica, script, limits.cpu_limit, probes.conditions.is_client_remote);
-  if (outcome) {
-    const auto lock = replica->lock_state();
-    outcome->used_stub = replica->get_stubs().restart_recording(/*is_failing=*/false);
-  }
+  if (outcome) outcome->used_stub = replica->get_stubs().restart_recording(/*is_failing=*/false);
   images_.merge(replica->get_images());
   return outcome;
 }

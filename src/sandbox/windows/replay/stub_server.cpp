@@ -64,9 +64,9 @@ bool StubServer::is_active(Duration period) {
          WSAPoll(entries.data(), entries.size(), 0) > 0;
 }
 
-Bytes StubServer::restart_recording(std::vector<Bytes> refused_words) {
+std::string StubServer::restart_recording(bool is_failing) {
   const std::lock_guard lock(mutex_);
-  return sockets_.restart_recording(std::move(refused_words));
+  return sockets_.restart_recording(is_failing);
 }
 
 std::vector<pollfd> StubServer::list_poll_entries() const {

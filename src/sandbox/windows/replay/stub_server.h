@@ -28,7 +28,7 @@ class StubServer {
   // Whether a stub has work to do, or has done any within `period`.
   [[nodiscard]] bool is_active(Duration period);
   // See StubSockets.
-  [[nodiscard]] Bytes restart_recording(std::vector<Bytes> refused_words);
+  [[nodiscard]] std::string restart_recording(bool is_failing);
 
  private:
   void redirect_connection(TargetProcess& process, StoppedThread& thread) const;
