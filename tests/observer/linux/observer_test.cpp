@@ -226,6 +226,11 @@ socketserver.TCPServer(("", 7000), Handler).serve_forever()
 // Debian's servers and configuration, with empty state and benign requests only.
 class PackagedServiceTest : public ObservedServiceTest {
  protected:
+  void TearDown() override {
+    if (!IsSkipped() && hooks_) umount2("/etc/nginx/nginx.conf", MNT_DETACH);
+    ObservedServiceTest::TearDown();
+  }
+
   static void cover_directories(std::initializer_list<const char*> paths) {
     for (const char* path : paths) require_value(mount_tmpfs(path, "mode=777"));
   }
