@@ -144,7 +144,7 @@ class SpecDiscovery {
 
   void add_access(const PathAccess& access) {
     using enum AccessKind;
-    const auto& [path, kind, error_number] = access;
+    const auto& [path, kind, error_number, is_path_only] = access;
     if (is_within_any_directory(path.lexically_normal().native(), created_paths_)) return;
     const bool is_creation =
         kind == Bind || kind == MakeDirectory || kind == Update || kind == Truncate;
@@ -164,7 +164,7 @@ class SpecDiscovery {
       add_opened_file(access, std::move(*file));
     } else {
       builder_.add_empty_directory(path);
-      if (kind == Read && !is_shared_directory(path)) candidates_.insert(path);
+      if (kind == Read && !is_path_only && !is_shared_directory(path)) candidates_.insert(path);
     }
   }
 

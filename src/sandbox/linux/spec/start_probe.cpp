@@ -34,7 +34,8 @@ std::optional<PathAccess> read_path_access(int task_id, const Registers& registe
   const std::optional<Path> path = read_path_argument(task_id, registers);
   if (!path || is_kernel_path(path->lexically_normal())) return std::nullopt;
   const auto result = static_cast<std::int64_t>(registers.rax);
-  return PathAccess{*path, get_access_kind(registers), result < 0 ? static_cast<int>(-result) : 0};
+  return PathAccess{*path, get_access_kind(registers), result < 0 ? static_cast<int>(-result) : 0,
+                    registers.orig_rax == SYS_openat && (registers.rdx & O_PATH) != 0};
 }
 
 }  // namespace

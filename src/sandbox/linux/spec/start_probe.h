@@ -10,7 +10,8 @@ namespace tocsin {
 struct PathAccess {
   Path path;  // Absolute.
   AccessKind kind = AccessKind::Lookup;
-  int error_number = 0;  // 0 if the call succeeded.
+  int error_number = 0;       // 0 if the call succeeded.
+  bool is_path_only = false;  // An open with O_PATH, which cannot list a directory.
 
   auto operator<=>(const PathAccess&) const = default;  // NOLINT(modernize-use-nullptr)
 };
