@@ -16,6 +16,9 @@ namespace tocsin {
 // Returns false for a call whose program the client names, in a replay of `input`.
 using HelperSelector = std::function<bool(const ObservedExec& call, const Bytes& input)>;
 
+// Whether `input` holds `name`, possibly encoded.
+using NameSearch = bool (*)(ByteView input, ByteView name);
+
 // What a sandbox substitutes for the surroundings of the live service in one replay. The defaults
 // take input as far as possible, so the verifier repeats a proof under the other values.
 struct ReplayConditions {

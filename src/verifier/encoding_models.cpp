@@ -253,6 +253,11 @@ std::vector<EncodingMatch> find_encoded_bytes(ByteView input, ByteView sink, std
   return matches;
 }
 
+bool contains_encoded_name(ByteView input, ByteView name) {
+  return input.find(name) != ByteView::npos ||
+         (name.size() >= 4 && !find_encoded_bytes(input, name, 0, name.size()).empty());
+}
+
 Bytes encode_address(std::uint64_t address) {
   Bytes bytes;
   append_big_endian(bytes, address);

@@ -52,6 +52,10 @@ inline constexpr std::size_t kMaxMatchedSinkBytes = 64;
                                                             std::size_t sink_begin,
                                                             std::size_t sink_length);
 
+// Whether the input holds the name, which must not be empty. One of under four bytes must be raw,
+// because most input has some encoding of it by chance.
+[[nodiscard]] bool contains_encoded_name(ByteView input, ByteView name);
+
 // Returns the 8 bytes of an address as they are in memory.
 [[nodiscard]] Bytes encode_address(std::uint64_t address);
 

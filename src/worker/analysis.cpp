@@ -5,6 +5,7 @@
 
 #include "platform/clock.h"
 #include "verifier/divergence.h"
+#include "verifier/encoding_models.h"
 #include "verifier/minimiser.h"
 #include "verifier/redaction.h"
 
@@ -133,7 +134,8 @@ class CandidateAnalysis {
         names.erase(name.text.substr(name.text.rfind('/') + 1));
     }
     return std::ranges::any_of(names, [&](const Bytes& name) {
-      return !name.empty() && !name.starts_with('/') && observation.input.find(name) != Bytes::npos;
+      return !name.empty() && !name.starts_with('/') &&
+             contains_encoded_name(observation.input, name);
     });
   }
 

@@ -500,8 +500,19 @@ def test_program_that_the_service_looks_up_first_is_proved(start_toy, condition)
     origin, receiver = start_toy("program_runner.c", f"-DCONDITION={condition}", host_count=2)
     assert send_trigger(origin, PROGRAM) == [b"EXIT 0"]
     wait_for_coverage(receiver)
-    # The toy's environment names this file, so the check accepts every path that it spells out.
     assert send_trigger(receiver, PROGRAM.replace(b"nproc", b"whoami")) != [b"EXIT 0"]
+
+
+@pytest.mark.parametrize(
+    "action, encode_path",
+    [("run_encoded_program", lambda path: path.hex().encode()), ("run_descriptor", bytes)],
+)
+def test_checked_program_is_proved_if_encoded_or_run_by_descriptor(start_toy, action, encode_path):
+    flags = f"-DCONDITION=1 -DACTION={action}(line)"
+    origin, receiver = start_toy("program_runner.c", flags, host_count=2)
+    assert send_trigger(origin, encode_path(PROGRAM)) == [b"EXIT 0"]
+    wait_for_coverage(receiver)
+    assert send_trigger(receiver, encode_path(b"/usr/bin/whoami")) != [b"EXIT 0"]
 
 
 def test_program_that_the_service_opens_first_is_proved(start_toy):

@@ -10,6 +10,7 @@
 #include "sandbox/linux/replay/gap_observer.h"
 #include "sandbox/linux/spec/absent_paths.h"
 #include "sandbox/linux/spec/host_paths.h"
+#include "verifier/encoding_models.h"
 
 namespace tocsin {
 namespace {
@@ -40,6 +41,7 @@ Result<ReplayOutcome> ReplicaBackend::replay_script(const ReplayScript& script,
   options.skips_long_sleeps = true;
   options.min_skipped_sleep = limits.min_skipped_sleep;
   options.program_assumption = program_assumption_;
+  options.contains_name = contains_encoded_name;
   options.skips_final_timers = skips_final_timers_;
   // This takes a restore out of most proofs. Only a run that finds the write counts, because the
   // watched addresses come from the other replica.
@@ -67,6 +69,7 @@ Result<ExecutionFilter> ReplicaBackend::derive_execution_filter(const Violation&
     TOCSIN_ASSIGN_OR_RETURN(replica, acquire_replica(ReplicaUse::Final));
     ReplayOptions options{.stop_handler = handler,
                           .program_assumption = program_assumption_,
+                          .contains_name = contains_encoded_name,
                           .skips_long_sleeps = true};
     options.conditions.helper_selector = helper_selector_;
     return replica.replay_script(input, options);

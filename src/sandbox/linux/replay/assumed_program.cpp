@@ -63,7 +63,7 @@ bool describe_program(int task_id, std::uint64_t number, std::uint64_t detail) {
 
 bool AssumedProgram::is_named_by_input(const std::string& path) const {
   const std::string name = path.substr(path.rfind('/') + 1);
-  return path.starts_with('/') && !name.empty() && input_.find(name) != Bytes::npos;
+  return path.starts_with('/') && !name.empty() && contains_name_(input_, name);
 }
 
 void AssumedProgram::redirect_open(int task_id, Registers registers, std::size_t exec_call_count) {
@@ -115,7 +115,11 @@ void AssumedProgram::observe_syscall_stop(int task_id, std::size_t exec_call_cou
 
 void AssumedProgram::remove_dependent_calls(std::vector<ObservedExec>& calls) const {
   if (!path_ || calls.size() <= preceding_call_count_) return;
-  calls.resize(preceding_call_count_ + (calls[preceding_call_count_].path == *path_ ? 1 : 0));
+  std::string& next_path = calls[preceding_call_count_].path;
+  if (assumption_ == ProgramAssumption::Content &&
+      Path(next_path).filename() == Path(kSubstitutePath).filename())
+    next_path = *path_;
+  calls.resize(preceding_call_count_ + (next_path == *path_ ? 1 : 0));
 }
 
 }  // namespace tocsin

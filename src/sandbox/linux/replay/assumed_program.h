@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "common/session.h"
 #include "platform/linux/process/ptrace.h"
 #include "sandbox/replay_conditions.h"
 #include "sandbox/replay_outcome.h"
@@ -16,14 +17,16 @@ namespace tocsin {
 // look like a program: the first absolute one whose file name is in the input.
 class AssumedProgram {
  public:
-  AssumedProgram(const Session& messages, ProgramAssumption assumption) : assumption_(assumption) {
-    for (const Bytes& message : messages) input_ += message;
-  }
+  AssumedProgram(const Session& messages, ProgramAssumption assumption, NameSearch contains_name)
+      : assumption_(assumption),
+        contains_name_(contains_name),
+        input_(concatenate_messages(messages)) {}
 
   // At a Syscall stop. exec_call_count is the number of the replay's exec calls so far.
   void observe_syscall_stop(int task_id, std::size_t exec_call_count);
   // Removes the calls after the lookup, except a next one that runs the path. They may depend on
-  // the answer in other ways, as with a directory that lists the permitted names.
+  // the answer in other ways, as with a directory that lists the permitted names. A call of the
+  // descriptor that open has returned gets the path.
   void remove_dependent_calls(std::vector<ObservedExec>& calls) const;
 
  private:
@@ -31,6 +34,7 @@ class AssumedProgram {
   void redirect_open(int task_id, Registers registers, std::size_t exec_call_count);
 
   ProgramAssumption assumption_;
+  NameSearch contains_name_;
   Bytes input_;
   std::optional<std::string> path_;
   bool is_described_ = false;  // access or stat has shown path_ as a file, so it is no directory.

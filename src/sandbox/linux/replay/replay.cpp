@@ -57,7 +57,7 @@ class Replay final : public InputSource {
                      ? std::accumulate(script.messages.begin(), script.messages.end(), Bytes())
                      : Bytes()) {
     if (options.program_assumption != ProgramAssumption::None)
-      assumed_program_.emplace(script.messages, options.program_assumption);
+      assumed_program_.emplace(script.messages, options.program_assumption, options.contains_name);
   }
 
   Result<ReplayOutcome> run_to_end() {

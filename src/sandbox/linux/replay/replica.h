@@ -88,6 +88,7 @@ struct ReplayOptions {
   // replay ends with LimitExceeded once its CPU time and sleep alone exceed the timeout.
   bool extends_timeout = false;
   ProgramAssumption program_assumption = ProgramAssumption::None;  // See AssumedProgram.
+  NameSearch contains_name = nullptr;  // Required with a program_assumption.
   // A task that sleeps for the whole timeout counts as idle. Sets ReplayOutcome::has_skipped_sleep.
   bool skips_long_sleeps = false;
   Duration min_skipped_sleep = Duration::max();  // Replaces that timeout if it is shorter.

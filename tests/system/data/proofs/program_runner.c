@@ -26,6 +26,24 @@ NOINLINE static int run_program(char* const* arguments) {
   return WEXITSTATUS(status);
 }
 
+// The line is a path in hexadecimal.
+static int run_encoded_program(const char* line) {
+  char path[256] = "";
+  for (int index = 0; index < 255 && sscanf(line + 2 * index, "%2hhx", path + index) == 1;) ++index;
+  return access(path, X_OK) == 0 ? run_program((char*[]){path, NULL}) : 126;
+}
+
+NOINLINE static int run_descriptor(const char* path) {
+  const int descriptor = open(path, O_RDONLY);
+  int status = 126 << 8;
+  if (descriptor >= 0 && fork() == 0) {
+    fexecve(descriptor, (char*[]){"tool", NULL}, (char*[]){NULL});
+    _exit(127);
+  }
+  wait(&status);
+  return WEXITSTATUS(status);
+}
+
 static int is_listed_by_helper(const char* name) {
   return run_program((char*[]){"/usr/bin/grep", "-qxFe", (char*)name, DATA_PATH, NULL}) == 0;
 }
