@@ -74,6 +74,12 @@ class CallMutator {
     if (matches.empty() && length != name.text.size() - prefix_bytes) return std::nullopt;
     if (matches.empty()) return false;
     if (matches.size() > kMaxOccurrenceCount * kMaxOccurrenceCount) return std::nullopt;
+    const auto is_encoded = [&](const EncodingMatch& match) {
+      return match.input_end - match.input_begin != match.sink_length;
+    };
+    if (length > 1 && std::ranges::none_of(name.text, is_word_character) &&
+        std::ranges::any_of(matches, is_encoded))
+      return std::nullopt;
     TOCSIN_ASSIGN_OR_RETURN(effect, test_name(name_index, matches));
     if (effect != Effect::RemovesCall || matches.size() == 1) return effect == Effect::ChangesName;
     if (matches.size() > kMaxOccurrenceCount) return std::nullopt;
@@ -143,7 +149,8 @@ class CallMutator {
       if (names.size() != names_.size() || names[name_index].text.size() != original.size())
         continue;
       // The session can make the call a second time, with the service's own name.
-      if (names[name_index].text != original && has_same_layout(other, call_))
+      if (names[name_index].text != original &&
+          (has_same_layout(other, call_) || std::ranges::none_of(original, is_word_character)))
         return Effect::ChangesName;
       if (names[name_index].text == original) effect = Effect::KeepsName;
     }
@@ -161,6 +168,8 @@ class CallMutator {
       }
       const std::size_t length = match.input_end - match.input_begin;
       input.replace(match.input_begin, length, model->get_input(), match.input_begin, length);
+      // A name such as /???/?? has no letter to change.
+      if (model->get_input() == input_) input.replace(match.input_begin, length, length, 'x');
     }
     TOCSIN_ASSIGN_OR_RETURN(outcome, replayer_.replay_script(replace_input(script_, input)));
     std::vector<ExecCall> calls;

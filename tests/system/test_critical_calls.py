@@ -71,6 +71,17 @@ def test_injection_filter_stops_variants_and_no_benign_call(start_hosts, tmp_pat
     assert_benign_requests_run(get_backend_port(receiver), 2)
 
 
+def test_name_without_letters_or_behind_the_longest_label_is_refused(start_hosts, tmp_path):
+    (host,) = start_hosts(build_service("python", tmp_path))
+    raise_alert(host, b"LABEL box; inertmissingtool")
+    assert_benign_requests_run(host.port, 1)
+    for variant in (b"LABEL box; /??/?", b"LABEL box; . /dev/null"):
+        assert send_trigger(host, variant) in (None, [b""], [b"FAILED"])
+    max_script_bytes = (128 << 10) - 1
+    script = b"; true".rjust(max_script_bytes - len(b"echo "), b"x")
+    assert_hits_live_check(host, b"LABEL " + script)
+
+
 @pytest.mark.parametrize("command", [b"echo other", b"echo dock", b"echo x; inertmissingtool"])
 def test_harmless_requests_train_no_variant_of_an_own_program(start_hosts, tmp_path, command):
     program_path = compile_toy("../calls/overwritten_command.c", tmp_path, "")

@@ -84,8 +84,6 @@ void ScreeningPipeline::set_policy(ScreeningPolicy policy) {
 void ScreeningPipeline::handle_new_filter() {
   set_policy({.has_live_hit = skip_policy_.protection.has_live_hit});
   ++context_.screening_generation;
-  permitted_exec_signatures_.clear();
-  harmless_program_count_ = 0;
 }
 
 void ScreeningPipeline::handle_filter_removal() {

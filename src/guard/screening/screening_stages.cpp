@@ -25,8 +25,8 @@ bool ScreeningPipeline::must_classify_programs(const ScreeningJob& job) const {
   return job.input.is_cut_off || !skip_policy_.protection.is_checked;
 }
 
-// A critical-call check judges only the proven callers, and accepts each program that the service
-// names. So the agent sees new programs too, unless the service keeps running further ones.
+// A replica has no critical-call check, so the agent sees each new list of programs. A service that
+// keeps running further ones leaves them to the live check.
 bool ScreeningPipeline::has_failed(const ScreeningJob& job, const RunResult& result) const {
   if (result.outcome() != screening_wire::CLEAN) return true;
   // Only the agent's replays advance the clock, and so show the programs that follow a due time.
@@ -344,7 +344,10 @@ void ScreeningPipeline::handle_proving_failure(ScreeningJob& job, const RunResul
   const bool is_timeout = result.outcome() == screening_wire::TIMEOUT;
   const bool is_fresh = job.stage == ScreeningStage::Confirmation || result.is_first_run();
   const bool must_split = job.input.can_split && !is_new_program;
-  job.has_failed_alone = !is_new_program;
+  // A new program is all that a replica shows of an injection, and a flood must not await the
+  // agent.
+  job.has_failed_alone =
+      !is_new_program || (context_.filters.has_critical_call() && job.is_probable_exploit());
   if (job.has_failed_alone && !is_timeout && job.stage != ScreeningStage::Confirmation) {
     const TimePoint current_time = get_current_time();
     record_exploit(job.entry.client);

@@ -68,8 +68,8 @@ Result<ExecutionFilter> ReplicaBackend::derive_execution_filter(const Violation&
                              StopHandler* handler) -> Result<ReplayOutcome> {
     TOCSIN_ASSIGN_OR_RETURN(replica, acquire_replica(ReplicaUse::Final));
     ReplayOptions options{.stop_handler = handler,
-                          .program_assumption = program_assumption_,
                           .contains_name = contains_encoded_name,
+                          .program_assumption = program_assumption_,
                           .skips_long_sleeps = true};
     options.conditions.helper_selector = helper_selector_;
     return replica.replay_script(input, options);

@@ -5,7 +5,6 @@
 #include <string>
 #include <vector>
 
-#include "common/session.h"
 #include "platform/linux/process/ptrace.h"
 #include "sandbox/replay_conditions.h"
 #include "sandbox/replay_outcome.h"
@@ -18,9 +17,9 @@ namespace tocsin {
 class AssumedProgram {
  public:
   AssumedProgram(const Session& messages, ProgramAssumption assumption, NameSearch contains_name)
-      : assumption_(assumption),
-        contains_name_(contains_name),
-        input_(concatenate_messages(messages)) {}
+      : assumption_(assumption), contains_name_(contains_name) {
+    for (const Bytes& message : messages) input_ += message;
+  }
 
   // At a Syscall stop. exec_call_count is the number of the replay's exec calls so far.
   void observe_syscall_stop(int task_id, std::size_t exec_call_count);

@@ -35,7 +35,10 @@ std::vector<std::string> read_string_array(int task_id, std::uint64_t address) {
   for (std::size_t total_bytes = 0; total_bytes < kMaxExecArgumentBytes;) {
     const auto pointer = read_task_word(task_id, address + strings.size() * sizeof(address));
     if (!pointer || *pointer == 0) break;
-    strings.push_back(read_task_string(task_id, *pointer, kMaxExecArgumentBytes - total_bytes));
+    // The longest script that the kernel accepts stays whole behind a shell's options, or its end
+    // could hide a command.
+    strings.push_back(
+        read_task_string(task_id, *pointer, kMaxExecArgumentBytes + PATH_MAX - total_bytes));
     total_bytes += strings.back().size() + sizeof(address);
   }
   return strings;

@@ -76,6 +76,7 @@ struct ReplayOptions {
   // exceed this. Time spent waiting for a CPU does not count, so the limit can be short.
   std::optional<Duration> work_limit;
   StopHandler* stop_handler = nullptr;
+  NameSearch contains_name = nullptr;  // Required with a program_assumption.
   // Ends the replay with Timeout after this much CPU time without a page fault or a next message.
   std::optional<Duration> stall_limit;
   std::optional<SlotWatch> watch;  // Sets ReplayOutcome::write.
@@ -88,7 +89,6 @@ struct ReplayOptions {
   // replay ends with LimitExceeded once its CPU time and sleep alone exceed the timeout.
   bool extends_timeout = false;
   ProgramAssumption program_assumption = ProgramAssumption::None;  // See AssumedProgram.
-  NameSearch contains_name = nullptr;  // Required with a program_assumption.
   // A task that sleeps for the whole timeout counts as idle. Sets ReplayOutcome::has_skipped_sleep.
   bool skips_long_sleeps = false;
   Duration min_skipped_sleep = Duration::max();  // Replaces that timeout if it is shorter.
