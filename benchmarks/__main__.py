@@ -9,6 +9,7 @@ MODULES = [
     "compare_broadcast",
     "agent_footprint",
     "guard",
+    "data_path",
     "filter_coverage",
     "detection_coverage",
     "screening_cost",

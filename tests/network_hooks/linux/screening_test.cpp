@@ -45,6 +45,19 @@ TEST_F(KernelScreening, blocks_a_filter_match_and_a_variant_and_passes_other_inp
   wait_for_status([](const auto& status) { return status.open_session_count == 0; });
 }
 
+TEST_F(KernelScreening, counts_what_it_would_block_in_observe_mode) {
+  settings_.mode = GuardMode::Observe;
+  start_screened_service();
+  std::uint64_t expected_count = 0;
+  for (const char* exploit : {"EXPLOIT\n", "a TRIGGER\n"}) {
+    open_connection().exchange_messages();
+    open_connection().exchange_messages(exploit);
+    wait_for_counter(&GuardCounters::would_block_count, ++expected_count);
+  }
+  EXPECT_EQ(get_status().counters.would_block_count, 2U);
+  EXPECT_EQ(get_status().counters.blocked_count, 0U);
+}
+
 TEST_F(KernelScreening, blocks_an_exploit_that_began_before_the_filter) {
   start_attached_service();
   TestConnection connection = open_connection();

@@ -110,6 +110,12 @@ bool CaptureRings::copy_ring(std::uint32_t ring_index, std::uint32_t begin, std:
   return is_complete;
 }
 
+bool join_datagram(const CapturedRecord& record, Bytes& datagram) {
+  if (record.header.sequence != datagram.size()) datagram.clear();
+  if (record.header.sequence == datagram.size()) datagram += record.data;
+  return datagram.size() == record.header.initial_sequence;
+}
+
 // Each ring is nearly in order already, which suits a merge sort.
 void sort_records(std::vector<CapturedRecord>& records) {
   std::ranges::stable_sort(records, {}, kGetOrderKey);

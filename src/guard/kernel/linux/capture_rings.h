@@ -65,6 +65,9 @@ class CaptureRings {
   std::uint32_t main_block_count_;
 };
 
+// Adds a record of a datagram to the earlier ones in `datagram`. Returns whether it is now whole.
+[[nodiscard]] bool join_datagram(const CapturedRecord& record, Bytes& datagram);
+
 // By time.
 void sort_records(std::vector<CapturedRecord>& records);
 // Adds the records of `other` that `records` lacks. Both are sorted.

@@ -1,5 +1,6 @@
 #include "guard/kernel/kernel_path.h"
 
+#include "guard/kernel/linux/capture_inspector.h"
 #include "guard/kernel/linux/capture_reader.h"
 #include "guard/kernel/linux/packet_holder.h"
 #include "guard/kernel/linux/packet_screener.h"
@@ -24,16 +25,21 @@ class Attachment {
 
   CaptureReader& get_reader() { return reader_; }
   PacketHolder& get_holder() { return holder_; }
-  void end_sessions() { screener_.reset(); }
+  void end_sessions() {
+    screener_.reset();
+    inspector_.reset();
+  }
 
   void publish_state() {
     write_service_policy(service_, ports_, rings_.get_control().policy);
     holder_.release_input();
     const GateState gate =
         service_.gate.get_state(service_.settings.gate_policy, get_current_time());
-    if (service_.settings.mode == GuardMode::Observe ||
-        (service_.filters.empty() && gate != GateState::Screening))
-      end_sessions();
+    const bool is_observed = service_.settings.mode == GuardMode::Observe;
+    if (is_observed || (service_.filters.empty() && gate != GateState::Screening))
+      screener_.reset();
+    if (!is_observed || service_.filters.empty()) return inspector_.reset();
+    if (!inspector_) inspector_.emplace(service_, relay_, ports_, rings_);
   }
 
   void handle_packet(QueuedPacket packet, std::optional<ByteView> payload) {
@@ -110,6 +116,7 @@ class Attachment {
   CaptureReader reader_;
   PacketHolder holder_;
   std::optional<PacketScreener> screener_;
+  std::optional<CaptureInspector> inspector_;
 };
 
 class LinuxKernelPath final : public KernelPath {

@@ -63,15 +63,10 @@ std::list<RecordGroup> group_records(std::span<const CapturedRecord> records) {
 std::vector<SessionEvent> list_datagrams(const RecordGroup& group) {
   std::vector<SessionEvent> events;
   Bytes datagram;
-  TimePoint time;
   for (const CapturedRecord* record : group.records) {
-    const auto& [header, data] = *record;
-    if (header.sequence == 0 || record->get_time() != time) datagram.clear();
-    time = record->get_time();
-    if (header.sequence == datagram.size()) datagram += data;
-    if (datagram.size() != header.initial_sequence) continue;
-    events.push_back({header.kind == kDatagramRecord ? Type::Input : Type::Reply,
-                      std::exchange(datagram, {}), time});
+    if (!join_datagram(*record, datagram)) continue;
+    events.push_back({record->header.kind == kDatagramRecord ? Type::Input : Type::Reply,
+                      std::exchange(datagram, {}), record->get_time()});
   }
   return events;
 }
