@@ -43,7 +43,7 @@ MODES = ["bare", "attached", "attached-unsampled", "proxied", "attached-alert", 
 SETTLING_SECONDS = 2  # Replicas start in the meantime.
 NGINX_CONFIGURATION = """daemon off;
 master_process off;
-pid /dev/null;
+pid %(directory)s/nginx.pid;
 error_log stderr;
 events {}
 http {
@@ -54,7 +54,7 @@ http {
   fastcgi_temp_path /tmp;
   uwsgi_temp_path /tmp;
   scgi_temp_path /tmp;
-  server { listen 127.0.0.1:%d; root %s; }
+  server { listen 127.0.0.1:%(port)d; root %(directory)s; }
 }
 """
 
@@ -92,7 +92,8 @@ def get_redis_command(_directory: Path, port: int) -> list[str]:
 def get_nginx_command(directory: Path, port: int) -> list[str]:
     (directory / "small").write_bytes(b"x" * 600)
     (directory / "large").write_bytes(b"x" * 60_000)
-    (directory / "nginx.conf").write_text(NGINX_CONFIGURATION % (port, directory))
+    configuration = NGINX_CONFIGURATION % {"port": port, "directory": directory}
+    (directory / "nginx.conf").write_text(configuration)
     return ["/usr/sbin/nginx", "-e", "stderr", "-c", str(directory / "nginx.conf")]
 
 
