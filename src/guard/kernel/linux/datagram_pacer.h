@@ -5,7 +5,8 @@
 
 namespace tocsin {
 
-// Limits one burst of released datagrams to half of the free space in the service's socket.
+// Limits one burst of released datagrams to half of the free space in the service's socket, which
+// leaves room for a burst that the loader is still releasing.
 class DatagramPacer {
  public:
   // The time until the next burst.

@@ -13,6 +13,8 @@ using std::chrono::seconds;
 constexpr Duration kSegmentTimeout = seconds(150);
 constexpr Duration kExpiryInterval = seconds(1);
 constexpr Duration kListenerPollInterval = milliseconds(5);
+// Other requests may keep the channel from ever being empty.
+constexpr Duration kMaxRelayDelay = seconds(1);
 // A dying process keeps its listener this long after its crash, unless the agent reports its end.
 constexpr Duration kExitDelay = milliseconds(20);
 // A listener that remains this long has survived the crash, as that of a forking service does.
@@ -51,6 +53,10 @@ void PacketHolder::release_input() {
 }
 
 void PacketHolder::release_datagrams() {
+  // The socket's buffer does not show a burst that the loader has yet to release.
+  const TimePoint current_time = get_current_time();
+  if (current_time < burst_time_ + kMaxRelayDelay && relay_.has_unread_requests())
+    return datagram_timer_.start(DatagramPacer::kInterval);
   std::optional<DatagramPacer> pacer;
   for (auto entry = datagrams_.begin(); entry != datagrams_.end();) {
     const PacketHeader& header = entry->packet.get_header();
@@ -63,6 +69,7 @@ void PacketHolder::release_datagrams() {
       return datagram_timer_.start(DatagramPacer::kInterval);
     entry->packet.repeat();
     entry = datagrams_.erase(entry);
+    burst_time_ = current_time;
   }
 }
 

@@ -49,6 +49,7 @@ class PacketHolder {
   std::deque<Entry> connections_;
   std::multiset<FlowKey> segment_flows_;  // One for each of segments_.
   TimePoint service_start_time_;
+  TimePoint burst_time_;  // Of the latest release of datagrams.
   EventLoop::Timer datagram_timer_;
   EventLoop::Timer connection_timer_;
   EventLoop::Timer expiry_timer_;

@@ -84,6 +84,10 @@ class RelayClient {
   void reset_connection(const FlowLocation& location);
   void scan_sockets() { add_request({RelayRequest::Type::ScanSockets}); }
 
+  // Otherwise the loader has carried out all requests, except perhaps those of the last message.
+  [[nodiscard]] bool has_unread_requests() const {
+    return !requests_.empty() || count_unacknowledged_bytes(channel_.get()) > 0;
+  }
   // A sock_diag socket of the flow's namespace, or -1.
   [[nodiscard]] int get_diagnostics_socket(const FlowLocation& location) const;
   // Empty while verdicts reach the kernel.
