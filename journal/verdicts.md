@@ -47,6 +47,19 @@ mark the fleet as exposed. A fleet query gets the kind of a missing resource but
 **Old filters are checked once more.** A refutation retires one. A proof that depends on a substitute only contains it, which keeps a true filter safe.
 Each filter also stores the IDs that other versions give its bug, and directives match them. The IDs themselves still differ.
 
+## Cost
+
+`check-cost-benchmark 1`, real processes on four cores of a shared, loaded machine, six alternating runs of each version:
+
+| CPU ms for one check | 0.5.0 | With the audit |
+|---|---|---|
+| A harmless forgery | 0.7 to 1.0 | 2.4 to 3.3 |
+| A true alert (three runs) | 1.7 to 5.1 | 1.8 to 2.1 |
+
+So a forgery now costs slightly more than a true alert. The audit stops the replica at each system call, which adds 125 context switches. Fewer `ptrace` calls
+for each stop gained nothing measurable. Skipping the audit unless the checkpoint's seccomp filter has seen a lookup would miss refused system calls, whose `ERRNO`
+action takes precedence over `TRACE`. It was not built.
+
 ## Options that were not taken
 
 - **Run listed helpers only, and delete `HelperRunner`.** Six cases of `test_exploit_that_needs_a_real_helper_is_proved` need a helper's real status or output, and would lose their alert. Every

@@ -1,7 +1,8 @@
 #include "sandbox/replica_gap.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
+#include <algorithm>
 #include <array>
 #include <filesystem>
 
@@ -15,12 +16,22 @@ constexpr std::size_t kMaxNameBytes = 256;
 }  // namespace
 
 std::optional<ReplicaGap> find_host_file(const std::vector<std::string>& paths) {
-  for (const std::string& path : paths) {
+  constexpr std::size_t kMaxNameCount = 3;
+  std::vector<std::string> names;
+  for (auto entry = paths.rbegin(); entry != paths.rend() && names.size() < kMaxNameCount;
+       ++entry) {
+    std::filesystem::path path = *entry;
     std::error_code error;
-    if (std::filesystem::exists(path, error) || error == std::errc::permission_denied)
-      return ReplicaGap{ResourceKind::File, escape_bytes(path, kMaxNameBytes)};
+    bool is_present = exists(path, error);
+    while (error == std::errc::permission_denied && path.has_relative_path()) {
+      path = path.parent_path();
+      is_present = exists(path, error);
+    }
+    const std::string name = escape_bytes(path.string(), kMaxNameBytes);
+    if (is_present && std::ranges::count(names, name) == 0) names.push_back(name);
   }
-  return std::nullopt;
+  if (names.empty()) return std::nullopt;
+  return ReplicaGap{ResourceKind::File, fmt::format("{}", fmt::join(names, ", "))};
 }
 
 std::string_view to_string(ResourceKind kind) {

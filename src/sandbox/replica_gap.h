@@ -35,7 +35,9 @@ struct ReplayAudit {
   std::vector<std::string> library_paths;  // See select_libraries.
 };
 
-// Returns the first path that this host has, or that the caller may not examine.
+// Names the last few paths that this host has, because the last is the likeliest to matter. A path
+// that the caller may not examine becomes the directory that denies access, so an alert cannot
+// invent a name.
 [[nodiscard]] std::optional<ReplicaGap> find_host_file(const std::vector<std::string>& paths);
 
 [[nodiscard]] std::string_view to_string(ResourceKind kind);

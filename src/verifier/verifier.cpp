@@ -123,7 +123,6 @@ Result<Verification> verify_alert(Replayer& replayer, const Alert& alert, ClaimM
   if (!verification || !filled.has_placeholders) return verification;
   // Status and the event log show a gap, and a forger could make a password its name.
   CheckResult& result = verification->result;
-  if (!result.gap && !verification->audit.unknown_paths.empty()) result.gap = {ResourceKind::File};
   if (result.gap) result.gap->name = "(withheld, because it may hold a password)";
   if (verification->proof) {
     verification->proof->gap = result.gap;

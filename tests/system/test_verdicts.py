@@ -1,6 +1,7 @@
 """A verdict claims no more than the replay showed, in status, `fleet status` and the report."""
 
 import contextlib
+import shutil
 import signal
 import socketserver
 import subprocess
@@ -14,9 +15,12 @@ from tests.system.alerts import BUFFER_OVERFLOW, FUNCTION_ARGUMENT
 from tests.system.execution_filters import wait_for_coverage, wait_for_service
 from tests.system.freight import FREIGHT
 from tests.system.test_check_accuracy import compile_toy, open_connection, run_session, send_trigger
+from tests.system.test_daemon_outbreak import public_directory  # noqa: F401
 from tests.system.test_fleet_status import read_host_states
 from tests.system.test_proofs import SOURCE_DIRECTORY, STUB, TRIGGERS, submit_alert
 from tests.system.test_proofs import data_path, start_hosts, start_toy  # noqa: F401
+from toys.apache_module import daemon as apache
+from toys.redis_module.commands import OVERFLOWING_TEXT
 
 # flake8: noqa: F811
 OVERFLOW = TRIGGERS["copy_label"]
@@ -107,6 +111,34 @@ def test_unverifiable_alert_is_checked_again_when_the_replica_gets_its_file(
     host.run("config", "reload")
     wait_for_coverage(host)
     assert host.get_status()["warnings"] == []
+
+
+@pytest.mark.skipif(shutil.which("htpasswd") is None, reason="needs Apache")
+def test_apache_replica_without_its_password_file_is_unverifiable(public_directory, create_cluster):
+    origin, host = cluster = create_cluster(2)
+    password_path = public_directory / "passwords"
+    subprocess.run(["htpasswd", "-cb", password_path, "depot", "parcel-pass-1"], check=True)
+    configuration = "".join(
+        f"LoadModule {name}_module /usr/lib/apache2/modules/mod_{name}.so\n"
+        for name in ("authn_core", "authn_file", "auth_basic", "authz_user")
+    )
+    configuration += "<Location /label>\nAuthType Basic\nAuthName depot\n"
+    configuration += f"AuthUserFile {password_path}\nRequire valid-user\n</Location>\n"
+    for member in cluster:
+        root = public_directory / str(member.port)
+        root.mkdir()
+        settings = apache.create_instance(root, TOY_DIRECTORY)
+        with (root / "apache.conf").open("a") as file:
+            file.write(configuration)
+        files = [str(password_path)] if member is origin else []
+        member.add_service(listen=member.listen, replica={"files": files}, **settings)
+    cluster.start()
+    wait_for_service(origin, lambda status: status["can_verify"])
+    options = ["-u", "depot:parcel-pass-1", "--data-binary", "@-"]
+    apache.run_curl(origin.port, "/label", *options, body=OVERFLOWING_TEXT)
+    wait_for_service(host, lambda status: status["alert_state"] == "unverifiable")
+    assert str(password_path) in host.get_service_status()["alert_detail"]
+    assert read_host_states(origin)["host-1"] == ["unverifiable", "warning"]
 
 
 def test_status_warns_until_an_inconclusive_alert_has_a_verdict(create_cluster, tmp_path):
@@ -237,8 +269,8 @@ def test_proof_behind_a_substitute_blocks_input_only_after_a_live_violation(
         data_path.write_bytes(trigger)
         with open_connection(host.port) as connection:
             connection.sendall(trigger + b"\n")
-            wait_until(lambda: host.read_events("filter_confirmed"))
-        assert host.get_service_status()["execution_hit_count"] == 1
+            wait_for_service(host, lambda status: status["execution_hit_count"] == 1)
+        wait_until(lambda: host.read_events("filter_confirmed"))
         host.wait_until_serving()
         wait_for_coverage(host)
         send_trigger(host, trigger)
@@ -280,8 +312,8 @@ def test_screening_leaves_a_bug_behind_a_stub_to_its_execution_filter(start_toy,
         if is_listed:
             with open_connection(host.port) as connection:
                 connection.sendall(OVERFLOW + b"\n")
-                wait_until(lambda: host.read_events("filter_confirmed"))
-            assert host.get_service_status()["execution_hit_count"] == 1
+                wait_for_service(host, lambda status: status["execution_hit_count"] == 1)
+            wait_until(lambda: host.read_events("filter_confirmed"))
         else:
             assert run_session(host.port, OVERFLOW) == [b"REFUSED"]
             assert list_filter_states(host) == ["contained", "enforced"]
