@@ -18,7 +18,34 @@ constexpr std::size_t kMaxValueBytes = 1024;
 constexpr std::size_t kMaxValueCount = UINT16_MAX;
 
 // The values are hashed with the label, and so are part of the alert format.
-enum class ValueKind : char { Word = 'w', QuotedString = 'q', RestOfLine = 'r' };
+enum class ValueKind : char {
+  Word = 'w',
+  QuotedString = 'q',
+  EscapedQuotedString = 'Q',
+  RestOfLine = 'r',
+  EscapedRestOfLine = 'R',
+};
+
+// `text` follows the opening quote.
+Bytes read_quoted_string(ByteView text, char quote) {
+  Bytes value;
+  for (std::size_t offset = 0; offset < text.size() && text[offset] != quote; ++offset) {
+    const ByteView next = text.substr(offset + 1, 1);
+    if (text[offset] == '\\' && (next == "\\" || next == ByteView(&quote, 1))) ++offset;
+    value += text[offset];
+  }
+  return value;
+}
+
+// As a client writes it in JSON.
+Bytes escape_quotes(ByteView value) {
+  Bytes escaped;
+  for (const char byte : value) {
+    if (byte == '"' || byte == '\\') escaped += '\\';
+    escaped += byte;
+  }
+  return escaped;
+}
 
 bool names_credential(ByteView label) {
   constexpr auto kParts = std::to_array<ByteView>(
@@ -36,17 +63,20 @@ class ValueList {
     for (std::size_t begin = 0, end = 0;
          (begin = line.find_first_not_of(kSeparators, end)) != ByteView::npos; ++word_index) {
       if (word_index == 0 && line[begin] == '#') return;
-      const auto add_until = [&](std::size_t value_end, ValueKind kind) {
-        add_value(line.substr(begin, value_end - begin), label, kind, text.is_private);
+      const auto add = [&](ByteView value, ValueKind kind) {
+        add_value(value, label, kind, text.is_private);
       };
       end = std::min(line.find_first_of(kSeparators, begin), line.size());
-      add_until(end, ValueKind::Word);
+      add(line.substr(begin, end - begin), ValueKind::Word);
       // These are also added if they equal the word, because another host's value may be longer.
+      const ByteView rest = line.substr(begin, kMaxValueBytes + 1);
       if (begin > 0 && (line[begin - 1] == '"' || line[begin - 1] == '\'')) {
-        add_until(std::min(line.find(line[begin - 1], begin), line.size()),
-                  ValueKind::QuotedString);
+        const Bytes value = read_quoted_string(rest, line[begin - 1]);
+        add(value, ValueKind::QuotedString);
+        add(escape_quotes(value), ValueKind::EscapedQuotedString);
       } else if (word_index < 2) {
-        add_until(line.size(), ValueKind::RestOfLine);
+        add(rest, ValueKind::RestOfLine);
+        add(escape_quotes(rest), ValueKind::EscapedRestOfLine);
       }
       label = line.substr(begin, end - begin);
     }
@@ -59,7 +89,8 @@ class ValueList {
     if (value.size() > kMaxValueBytes || values_.size() == kMaxValueCount) return;
     const auto hash =
         static_cast<std::uint16_t>(hash_fnv1a(static_cast<char>(kind) + Bytes(label)) >> 16);
-    values_.push_back({value, hash, ++counts_by_label_[hash], names_credential(label), is_private});
+    values_.push_back(
+        {Bytes(value), hash, ++counts_by_label_[hash], names_credential(label), is_private});
   }
 
   std::vector<ConfigurationValue> values_;

@@ -18,7 +18,7 @@ struct ConfigurationText {
 
 // Its position, which is all that an alert says of it, is label_hash and number.
 struct ConfigurationValue {
-  ByteView text;
+  Bytes text;
   std::uint16_t label_hash = 0;  // Of the word before it in its line. Part of the alert format.
   std::uint16_t number = 0;      // From 1, among the values with this label_hash.
   bool has_credential_label = false;
@@ -27,8 +27,8 @@ struct ConfigurationValue {
   [[nodiscard]] bool is_secret() const { return has_credential_label || is_private; }
 };
 
-// Returns each word, each quoted string and the rest of each line, outside comments. The result
-// refers to `texts`.
+// Returns each word, each quoted string and the rest of each line, outside comments. The last two
+// appear both with and without backslashes before quotes and backslashes.
 [[nodiscard]] std::vector<ConfigurationValue> list_configuration_values(
     std::span<const ConfigurationText> texts);
 

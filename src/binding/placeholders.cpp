@@ -134,8 +134,8 @@ void fill_inline_tags(Bytes& message, std::span<const ConfigurationValue> values
     const auto hash = static_cast<std::uint8_t>(message[offset + kInlineTag.size() + 2]);
     std::optional<ByteView> first;  // In the order that the origin chose its salt for.
     for (const ConfigurationValue& value : values) {
-      if (value.text.size() == length && hash_value(salt + Bytes(value.text) + salt) == hash)
-        first = std::min(first.value_or(value.text), value.text);
+      if (value.text.size() == length && hash_value(salt + value.text + salt) == hash)
+        first = std::min<ByteView>(first.value_or(value.text), value.text);
     }
     if (first && offset + length <= message.size()) message.replace(offset, length, *first);
   }

@@ -51,6 +51,16 @@ TEST(Placeholders, hide_a_password_in_each_usual_encoding) {
   }
 }
 
+TEST(Placeholders, hide_a_password_with_a_quote_however_it_is_escaped) {
+  for (const char* line : {R"(password "du\"my\\7,x")", R"(password du"my\7,x)"}) {
+    for (const Bytes request : {R"(LOGIN du"my\7,x)", R"({"password":"du\"my\\7,x"})"}) {
+      const ReplayScript script = redact_request(request, {{"a.conf", line}});
+      EXPECT_EQ(script.messages.front().find("du"), Bytes::npos) << line << request;
+      EXPECT_EQ(fill_request(script, {{"a.conf", line}}).request, request);
+    }
+  }
+}
+
 TEST(Placeholders, take_the_longer_password_of_another_host_and_move_the_location) {
   const Bytes request = "*2\r\n$4\r\nAUTH\r\n$5\r\ndummy\r\nTARGET\r\n";
   const ReplayScript script = redact_request(request, {{"a.conf", "requirepass dummy"}});
