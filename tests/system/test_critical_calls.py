@@ -3,11 +3,14 @@
 The toys in data/calls have one protocol, which labeld.c describes.
 """
 
+import os
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from harness import cluster as cluster_module
 from harness.cluster import wait_until
+from harness.releases import get_release_directory
 from tests.system.call_toys import LANGUAGES, SOURCE_DIRECTORY, build_service
 from tests.system.execution_filters import wait_for_coverage, wait_for_service
 from tests.system.test_check_accuracy import (
@@ -69,6 +72,36 @@ def test_injection_filter_stops_variants_and_no_benign_call(start_hosts, tmp_pat
     # This input is in no log, so no replay explains the call.
     assert_hits_live_check(receiver, VARIANTS[0])
     assert_benign_requests_run(get_backend_port(receiver), 2)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="the kernel path needs root")
+@pytest.mark.parametrize("language", ["c", "c-musl", "go", "python"])
+def test_attached_service_has_the_same_check(start_hosts, tmp_path, language):
+    settings = {**build_service(language, tmp_path), "data_path": "kernel"}
+    origin, receiver = start_hosts(settings, host_count=2)
+    send_trigger(origin, b"LABEL box; inertmissingtool")
+    wait_for_coverage(receiver)
+    assert_benign_requests_run(receiver.port, 6)
+    assert receiver.get_service_status()["execution_hit_count"] == 0
+    for variant in VARIANTS:
+        assert MARKER not in b"".join(send_trigger(receiver, variant) or [])
+    assert_benign_requests_run(receiver.port, 2)
+
+
+@pytest.mark.upgrade
+@pytest.mark.parametrize("language", ["rust", "go"])
+def test_filter_of_version_0_5_0_protects(start_hosts, tmp_path, monkeypatch, language):
+    with monkeypatch.context() as patch:
+        patch.setattr(cluster_module, "TOCSIN", get_release_directory("0.5.0") / "tocsin")
+        (host,) = start_hosts(build_service(language, tmp_path))
+        send_trigger(host, b"LABEL box; inertmissingtool")
+        host.wait_for_filter_count(1)
+        host.stop()
+    host.start()
+    wait_for_service(host, lambda status: status["serving"] and status["covered_filter_count"])
+    assert_benign_requests_run(host.port, 3)
+    assert_hits_live_check(host, VARIANTS[0])
+    assert len(host.query("filter", "list")) == 1
 
 
 def test_name_without_letters_or_behind_the_longest_label_is_refused(start_hosts, tmp_path):
