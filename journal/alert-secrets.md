@@ -54,6 +54,8 @@ The large increases are in services whose replicas are slow to replace, and for 
 - "A needed value that is in neither code nor configuration is a credential" warned for 8 toy families without a login: filler beside a length byte, `HTTA/1.1` after minimisation,
   and short runs of text in compressed data. With rules for those, `bookings-route` (half of a target address, in decimal) and `demurrage` (a name from its data) still warn.
 - Requiring 6 bytes wherever a control byte was near hid the 4-digit PIN of `lockers`. Only the two delimiters count now.
+- Searching the configuration only around a request's values missed passwords that consist of delimiters and short parts, and those with an escaped quote. A model tester found both.
+  Likely passwords are now searched in the whole input.
 
 ## Core dumps
 

@@ -15,7 +15,6 @@ namespace {
 constexpr std::uint16_t kPlaceholderOffset = 0xff00;
 static_assert(kPlaceholderOffset > kMaxBoundValueBytes);
 
-constexpr std::size_t kMinValueBytes = 3;
 // A shorter value must be a whole word.
 constexpr std::size_t kMinEmbeddedValueBytes = 8;
 
@@ -154,7 +153,7 @@ std::optional<ConfiguredMatch> find_configured_value(const ReplayScript& script,
       widen_range(message, word.range, [](char byte) { return byte == '='; }).slice(message);
   std::optional<ConfiguredMatch> best;
   for (const ConfigurationValue& value : values) {
-    if (value.text.size() < kMinValueBytes ||
+    if (value.text.size() < kMinConfiguredValueBytes ||
         (value.text.starts_with('/') && !value.has_credential_label))
       continue;
     for (const ValueTransform transform : kTransforms) {

@@ -11,6 +11,7 @@
 namespace tocsin::binding {
 
 inline constexpr std::size_t kMaxPlaceholderCount = 32;
+inline constexpr std::size_t kMinConfiguredValueBytes = 3;
 
 // A part of one message.
 struct MessageRange {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "binding/replica_login.h"
 #include "binding/request_values.h"
 #include "verifier/minimiser.h"
 #include "verifier/verifier.h"
@@ -9,10 +10,11 @@
 namespace tocsin {
 namespace {
 
+using binding::ConfigurationValue;
 using binding::RequestValue;
 
-// A shorter keyword that equals a value of the configuration does so by chance.
-constexpr std::size_t kMinSecretKeywordBytes = 8;
+// A request can repeat a shorter value of the configuration by chance.
+constexpr std::size_t kMinUnlabelledSecretBytes = 8;
 
 Alert replace_script(Alert alert, ReplayScript script) {
   alert.messages = std::move(script.messages);
@@ -33,17 +35,31 @@ class Redactor {
 
   // Returns whether it has changed the script.
   bool add_placeholders(ReplayScript& script) const {
-    std::vector<RequestValue> values = list_values(script);
-    if (values.empty()) return false;
-    const auto texts = backend_.list_configuration_texts();
-    const auto configured_values = binding::list_configuration_values(texts);
+    const auto configured_values =
+        binding::list_configuration_values(backend_.list_configuration_texts());
     std::size_t count = 0;
-    for (const RequestValue& value : values) {
-      const auto match = binding::find_configured_value(script, value.position, configured_values);
-      if (!match || is_controlling(script, match->target) || !is_secret(value, match->value))
-        continue;
+    const auto replace_value = [&](const binding::MessageRange& position,
+                                   std::span<const ConfigurationValue> values,
+                                   const auto& is_secret) {
+      if (count == binding::kMaxPlaceholderCount) return false;
+      const auto match = binding::find_configured_value(script, position, values);
+      if (!match || is_controlling(script, match->target) || !is_secret(match->value)) return false;
       binding::add_placeholder(script, *match);
-      if (++count == binding::kMaxPlaceholderCount) break;
+      ++count;
+      return true;
+    };
+    // A password can consist of delimiters and of parts that are too short to be values.
+    for (const ConfigurationValue& value : list_repeated_secrets(script, configured_values)) {
+      for (std::size_t index = 0; index < script.messages.size(); ++index) {
+        while (replace_value({index, {0, script.messages[index].size()}}, {&value, 1},
+                             [](const ConfigurationValue& /*value*/) { return true; }))
+          continue;
+      }
+    }
+    for (const RequestValue& value : list_values(script)) {
+      replace_value(value.position, configured_values, [&](const ConfigurationValue& configured) {
+        return is_secret(value, configured);
+      });
     }
     return count > 0;
   }
@@ -59,17 +75,37 @@ class Redactor {
   }
 
  private:
+  // Returns the likely passwords that the script holds as they are, longest first.
+  [[nodiscard]] std::vector<ConfigurationValue> list_repeated_secrets(
+      const ReplayScript& script, std::span<const ConfigurationValue> values) const {
+    constexpr std::size_t kMaxSearchedBytes = std::size_t{256} << 20;
+    const Bytes input = concatenate_messages(script.messages);
+    std::vector<ConfigurationValue> secrets;
+    std::size_t searched_bytes = 0;
+    for (const ConfigurationValue& value : values) {
+      if (!value.has_credential_label && (value.text.size() < kMinUnlabelledSecretBytes ||
+                                          (searched_bytes += input.size()) > kMaxSearchedBytes))
+        continue;
+      if (value.text.size() >= binding::kMinConfiguredValueBytes &&
+          !binding::is_decimal(value.text) && input.find(value.text) != Bytes::npos &&
+          value.text.find_first_not_of(binding::kCredentialFiller) != Bytes::npos &&
+          !is_public(value.text))
+        secrets.push_back(value);
+    }
+    std::ranges::stable_sort(secrets, std::greater(),
+                             [](const ConfigurationValue& value) { return value.text.size(); });
+    return secrets;
+  }
+
   // Those with a credential's label come first, because each value costs a search.
   [[nodiscard]] std::vector<RequestValue> list_values(const ReplayScript& script) const {
     constexpr std::size_t kMaxValueCount = 64;
     std::vector<RequestValue> values = binding::list_request_values(script);
     std::erase_if(values, [&](const RequestValue& value) {
-      return is_controlling(script, value.position) ||
-             (value.is_keyword && value.position.range.size() < kMinSecretKeywordBytes);
+      return value.is_keyword || is_controlling(script, value.position);
     });
-    std::ranges::stable_sort(values, {}, [](const RequestValue& value) {
-      return std::pair(!value.has_credential_label, value.is_keyword);
-    });
+    std::ranges::stable_sort(values, {},
+                             [](const RequestValue& value) { return !value.has_credential_label; });
     values.resize(std::min(values.size(), kMaxValueCount));
     return values;
   }
@@ -89,11 +125,7 @@ class Redactor {
   }
 
   [[nodiscard]] bool is_secret(const RequestValue& value,
-                               const binding::ConfigurationValue& configured) const {
-    if (value.is_keyword) {
-      return configured.is_secret() && configured.text.size() >= kMinSecretKeywordBytes &&
-             !is_public(configured.text);
-    }
+                               const ConfigurationValue& configured) const {
     return value.has_credential_label || configured.is_secret() || !is_public(configured.text);
   }
 

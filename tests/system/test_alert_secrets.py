@@ -56,7 +56,7 @@ def list_credential_warnings(host):
     return [warning for warning in host.get_status()["warnings"] if "credential" in warning]
 
 
-@pytest.mark.parametrize("password", [PASSWORD, b"zq7x"], ids=["long", "short"])
+@pytest.mark.parametrize("password", [PASSWORD, b"zq7x", b"q7z", b"Dum#7=Zq9;Kv"])
 def test_each_host_fills_in_its_own_password(start_hosts, password):
     accounts = [b"password " + value for value in (password, password, b"another7dummy7value")]
     origin, *receivers = start_hosts("password_login.c", accounts)
