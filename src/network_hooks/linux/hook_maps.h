@@ -46,5 +46,6 @@ struct ConnectionQuery {
   __u32 attachment_id;
   struct FlowKey flow;
   struct ConnectionState state;
+  __u32 bound_interface_index;  // Of recent sockets with the flow's service address, or 0.
 };
 // NOLINTEND(modernize-avoid-c-arrays, performance-enum-size)

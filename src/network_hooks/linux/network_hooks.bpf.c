@@ -145,6 +145,12 @@ static __noinline void release_selector(struct __sk_buff* skb, int is_input) {
     correct_selector(make_packet_key(get_socket_namespace(skb), &packet), 0);
 }
 
+static __noinline void record_interface(struct __sk_buff* skb, __u32 interface_index,
+                                        const struct PacketHeader* packet) {
+  const struct SelectorKey key = make_packet_key(get_socket_namespace(skb), packet);
+  bpf_map_update_elem(&network_interfaces, &key, &interface_index, BPF_ANY);
+}
+
 static __always_inline int is_denied(const struct Service* service, const struct __sk_buff* skb,
                                      const struct PacketHeader* packet) {
   const struct NetworkList* allowed_networks = &service->control->policy.allowed_networks;
@@ -199,6 +205,8 @@ int filter_input(struct __sk_buff* skb) {
   if (packet.protocol == kIpProtocolUdp) {
     capture_datagram(&service, skb, &packet, 1);
   } else {
+    if (socket->bound_dev_if && !state->is_anchored)
+      record_interface(skb, socket->bound_dev_if, &packet);
     capture_segment(&service, skb, socket, state, &packet);
   }
   return kPassPacket;
@@ -296,6 +304,9 @@ int query_connection(struct __sk_buff* skb) {
   const struct SelectorKey key =
       make_selector_key(get_device_namespace(skb), kIpProtocolTcp, query.flow.service_address,
                         query.flow.service_port);
+  const __u32* interface_index = bpf_map_lookup_elem(&network_interfaces, &key);
+  if (interface_index) query.bound_interface_index = *interface_index;
+  bpf_skb_store_bytes(skb, kEthernetHeaderBytes, &query, sizeof query, 0);
   struct bpf_sock* socket = find_connection(skb, &query.flow);
   if (!socket) return 0;
   const struct tcp_request_sock* request = bpf_skc_to_tcp_request_sock(socket);

@@ -61,11 +61,11 @@ Result<PacketQueue> NetworkNamespace::add_queue(std::uint32_t service_id,
 
 ConnectionState NetworkNamespace::query_connection(int program, std::uint32_t attachment_id,
                                                    const FlowKey& flow,
-                                                   std::uint32_t interface_index) const {
+                                                   std::uint32_t& interface_index) const {
   ConnectionQuery query{attachment_id, flow};
   std::array<char, kEthernetHeaderBytes + sizeof(query)> frame{};
   std::memcpy(&frame[kEthernetHeaderBytes], &query, sizeof(query));
-  const __sk_buff context{.ifindex = interface_index};
+  __sk_buff context{};
   bpf_test_run_opts options{.sz = sizeof(options),
                             .data_in = frame.data(),
                             .data_out = frame.data(),
@@ -75,9 +75,16 @@ ConnectionState NetworkNamespace::query_connection(int program, std::uint32_t at
                             .ctx_size_in = sizeof(context)};
   // Only the relay thread makes queries, and it stays in its namespace between them.
   thread_local const FileDescriptor own_namespace = open_own_network_namespace();
-  const auto run_query = [&]() -> Result<> {
+  const auto run_program = [&] {
+    context.ifindex = interface_index;
     if (bpf_prog_test_run_opts(program, &options) == 0)
       std::memcpy(&query, &frame[kEthernetHeaderBytes], sizeof(query));
+  };
+  const auto run_query = [&]() -> Result<> {
+    run_program();
+    if (query.state.kind != kNoConnection || query.bound_interface_index == 0) return {};
+    interface_index = query.bound_interface_index;
+    run_program();
     return {};
   };
   std::ignore = run_in_namespace(file_, run_query, own_namespace);

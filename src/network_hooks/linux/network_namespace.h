@@ -17,10 +17,10 @@ class NetworkNamespace {
   [[nodiscard]] Result<PacketQueue> add_queue(std::uint32_t service_id,
                                               const MatchPrograms& programs);
 
-  // `program` is query_connection.
+  // `program` is query_connection. Corrects interface_index for a socket that is bound to another.
   [[nodiscard]] ConnectionState query_connection(int program, std::uint32_t attachment_id,
                                                  const FlowKey& flow,
-                                                 std::uint32_t interface_index) const;
+                                                 std::uint32_t& interface_index) const;
   // For a guard, which may be in another namespace.
   [[nodiscard]] Result<FileDescriptor> open_diagnostics_socket() const;
 

@@ -68,6 +68,10 @@ DEFINE_PINNED_MAP(network_attachments, BPF_MAP_TYPE_ARRAY, __u32, struct Attachm
 DEFINE_PINNED_MAP(network_selectors, BPF_MAP_TYPE_LRU_HASH, struct SelectorKey, __u32,
                   kSelectorCapacity);
 
+// The interface to which a TCP socket is bound. A local client's packets show the loopback
+// interface instead, with which a look-up misses the socket.
+DEFINE_PINNED_MAP(network_interfaces, BPF_MAP_TYPE_LRU_HASH, struct SelectorKey, __u32, 1024);
+
 // The ports that have ever had a selector. Other traffic costs no hash look-up.
 struct {
   __uint(type, BPF_MAP_TYPE_ARRAY);

@@ -79,15 +79,14 @@ void ServiceRelay::handle_request(const RelayRequest& request, std::vector<Relay
   if (request.type == Type::Repeat) return packets.repeat_packet(packet_id);
   if (request.type != Type::QueryConnection && request.type != Type::ResetConnection) return;
   packets.send_verdicts();
-  const ConnectionState state =
-      network->query_connection(programs_.get_query_program(), maps_.record.attachment_id,
-                                request.flow, request.interface_index);
+  std::uint32_t interface_index = request.interface_index;
+  const ConnectionState state = network->query_connection(
+      programs_.get_query_program(), maps_.record.attachment_id, request.flow, interface_index);
   if (request.type == Type::QueryConnection) {
     replies.push_back({RelayReply::Type::Connection, 0, request.namespace_cookie, request.id,
                        request.flow, state});
   } else if (state.kind != kNoConnection) {
-    destroy_tcp_connection(network->get_diagnostics_socket(), request.flow,
-                           request.interface_index);
+    destroy_tcp_connection(network->get_diagnostics_socket(), request.flow, interface_index);
   }
 }
 

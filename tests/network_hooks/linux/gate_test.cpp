@@ -291,10 +291,32 @@ TEST_F(KernelGate, holds_new_connections_while_a_crashed_service_restarts) {
   start_attached_service();
   crash_process();
   stop_service();
+  guard_->set_backend(settings_.name, std::nullopt);
+  get_status();
   TestSocket client = connect_client();
   wait_for_status([](const auto& status) { return status.waiting_session_count == 1; });
   start_service();
+  report_service_start();
   TestConnection{std::move(client), accept_from_guard()}.exchange_messages();
+}
+
+TEST_F(KernelGate, serves_a_listener_that_is_bound_to_an_interface) {
+  // A packet for a local address counts as arriving on the interface that has the address.
+  run_shell(
+      "ip link add first type veth peer second; ip address add 10.1.1.1/24 dev first; "
+      "ip link set first up; ip link set second up");
+  settings_.listen.address = "10.1.1.1";
+  start_service();
+  ASSERT_EQ(setsockopt(service_socket_.get(), SOL_SOCKET, SO_BINDTODEVICE, "first", 6), 0);
+  attach_service();
+  crash_process();  // Of a worker: the listener stays.
+  close_gate();
+  expect_input_waits_for_gate(open_connection());
+  add_exact_filter({"EXPLOIT\n"});
+  TestConnection connection = open_connection();
+  connection.exchange_messages("TRIG");
+  connection.client.send_bytes("GER");
+  EXPECT_EQ(connection.service.receive_until_end(), "<reset>");
 }
 
 TEST_F(KernelGate, refuses_connections_to_a_stopped_service) {

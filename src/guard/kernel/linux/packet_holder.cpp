@@ -17,7 +17,7 @@ constexpr Duration kListenerPollInterval = milliseconds(5);
 constexpr Duration kMaxRelayDelay = seconds(1);
 // A dying process keeps its listener this long after its crash, unless the agent reports its end.
 constexpr Duration kExitDelay = milliseconds(20);
-// A listener that remains this long has survived the crash, as that of a forking service does.
+// A service that the agent reports as running this long after a crash has restarted or survived.
 constexpr Duration kSurvivalPeriod = seconds(1);
 
 }  // namespace
@@ -104,11 +104,13 @@ bool PacketHolder::is_service_listening(const Entry& entry, TimePoint current_ti
   if (current_time > std::min(crash_time, entry.arrival_time) + Duration(TOCSIN_MAX_RESTART_NS))
     return true;
   if (!service_.has_backend()) return false;
-  const bool has_restarted = service_start_time_ > crash_time + kSurvivalPeriod;
+  // The look-up misses a listener that is bound to an interface.
   const FlowLocation location = entry.packet.get_location();
-  if (!has_restarted && (current_time < std::min(crash_time, entry.arrival_time) + kExitDelay ||
-                         !count_free_backlog_slots(relay_.get_diagnostics_socket(location),
-                                                   get_service_endpoint(location.flow).data())))
+  const TimePoint start_time = std::min(crash_time, entry.arrival_time);
+  if (current_time < start_time + kSurvivalPeriod &&
+      (current_time < start_time + kExitDelay ||
+       !count_free_backlog_slots(relay_.get_diagnostics_socket(location),
+                                 get_service_endpoint(location.flow).data())))
     return false;
   if (service_start_time_ > crash_time || current_time > crash_time + kSurvivalPeriod)
     store_shared(control_.policy.recovery_time_ns, crash_time.time_since_epoch().count());
