@@ -3,14 +3,11 @@
 #include "platform/child_process.h"
 #include "platform/local_socket.h"
 #include "platform/message_channel.h"
-#include "platform/random.h"
-#include "platform/system_load.h"
 #include "resources/host_resources.h"
 
 namespace tocsin {
 namespace {
 
-constexpr Duration kMaxStartDelay = std::chrono::milliseconds(1500);
 constexpr Duration kMaxSetupDuration = std::chrono::seconds(5);
 constexpr std::size_t kMaxErrorBytes = 65536;
 constexpr std::size_t kMaxReportedErrorBytes = 1024;
@@ -72,24 +69,12 @@ Result<FileDescriptor> ScreenerLauncher::request_process(const OpaqueReplicaSpec
       processes_.end(),
       std::make_shared<Process>(
           Process{spec, setup, std::move(guard_sockets.second), asio::steady_timer(io_context_)}));
-  // A further screener mostly examines variants, and its start would compete with the checks of the
-  // outbreak. The delay is random, because hosts that share cores are attacked together.
-  const bool is_deferred = processes_.size() > 1 && is_cpu_saturated();
-  (*entry)->timer.expires_after(
-      is_deferred ? Duration(generate_random_uint64() % kMaxStartDelay.count()) : Duration());
-  (*entry)->timer.async_wait([this, entry, token = std::weak_ptr(*entry)](std::error_code) {
-    if (!token.expired()) reserve_memory(entry);
-  });
+  (*entry)->reservation =
+      HostResources::get(io_context_)
+          .reserve_replica(service_,
+                           setup.is_standby() ? ReplicaPurpose::Standby : ReplicaPurpose::Screening,
+                           [this, entry] { handle_reservation_change(entry); });
   return std::move(guard_sockets.first);
-}
-
-void ScreenerLauncher::reserve_memory(ProcessList::iterator entry) {
-  Process& process = **entry;
-  process.reservation = HostResources::get(io_context_)
-                            .reserve_replica(service_,
-                                             process.setup.is_standby() ? ReplicaPurpose::Standby
-                                                                        : ReplicaPurpose::Screening,
-                                             [this, entry] { handle_reservation_change(entry); });
 }
 
 void ScreenerLauncher::handle_reservation_change(ProcessList::iterator entry) {

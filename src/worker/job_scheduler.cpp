@@ -25,7 +25,7 @@ constexpr Duration kMaxSpawnBackoff = 30s;
 constexpr std::size_t kScreeningBacklogCount = 4;
 // On a host with no free core, these multiples of scale_up_delay pass before a job starts another
 // worker, and before a check that exceeded its first budget continues. The latter applies only
-// within kForgeryLifetime of a refutation, when that check is usually a forgery too.
+// within kForgeryLifetime of an unproven alert, when that check is usually a forgery too.
 constexpr int kSaturatedDelayFactor = 100;
 constexpr int kSlowCheckDelayFactor = 50;
 constexpr Duration kForgeryLifetime = 1min;
@@ -306,7 +306,9 @@ void JobScheduler::handle_report(Worker& worker, WorkerReport report) {
   JobCounters& counters = status_.counters.at(static_cast<std::size_t>(job.kind));
   counters.native_run_count += report.native_run_count;
   counters.traced_run_count += report.traced_run_count;
-  if (job.kind == JobKind::Check && report.result.check.verdict == Verdict::Refuted)
+  const Verdict verdict = report.result.check.verdict;
+  if (job.kind == JobKind::Check &&
+      (verdict == Verdict::Refuted || verdict == Verdict::Unverifiable))
     forgery_expiry_time_ = get_current_time() + kForgeryLifetime;
   if (report.native_run_count > 0) replica_error_ = report.replica_error;
   if (!report.tracing_error.empty() ||
