@@ -25,6 +25,7 @@ FORMS = {
         witness_count=6,
         round_count=15,
         faults_per_round=4,
+        overloads_per_round=1,
         sessions_per_second=300,
         audit_variant_count=10,
     ),

@@ -344,6 +344,29 @@ def check_replica_state(history: History) -> Iterator[Check]:
         yield Check(rule, entry["received"] == expected_reply, entry, entry)
 
 
+def check_clones(history: History) -> Iterator[Check]:
+    proof_times = history.find_proof_times(FORWARDING_SECONDS)
+    for entry in history["overload"]:
+        if entry["kind"] != "clone":
+            continue
+        delay = entry["save_time"] - max(proof_times[get_trigger_bug(entry)], entry["open_time"])
+        yield Check("a clone saves within 3 s", delay <= FLOOD_SECONDS, entry, delay)
+        yield Check("a clone stops a variant", not has_reached_service(entry), entry)
+        yield Check("a clone and its original report the key", entry["is_reported"], entry)
+    for entry in history["end"]:
+        if entry["status"]:
+            is_cloned = entry["status"]["key_cloned"]
+            yield Check("an enrolled host is not shown as a clone", not is_cloned, entry)
+
+
+def has_overload_evidence(entry: Entry) -> bool:
+    if entry["kind"] == "memory_pressure":
+        return bool(entry["replica_counts"][1] < entry["replica_counts"][0])
+    if entry["kind"] == "cpu_load":
+        return bool(entry["min_cpu_seconds"] > 0)
+    return bool(entry["open_time"] < entry["time"])
+
+
 def has_fault_evidence(fault: Entry) -> bool:
     kind = fault["kind"]
     conditions = [fault["active_time"] < fault["heal_time"]]
@@ -365,6 +388,8 @@ def check_evidence(history: History) -> Iterator[Check]:
     """A run proves nothing unless its faults and outbreaks happened."""
     for fault in history["fault"]:
         yield Check(f"fault={fault['kind']}", has_fault_evidence(fault), fault, fault)
+    for entry in history["overload"]:
+        yield Check(f"fault={entry['kind']}", has_overload_evidence(entry), entry, entry)
     for entry in history["congestion"]:
         counts = entry["overflow_counts"]
         if history["start"][0]["options"]["wan_loss_percent"]:
@@ -384,6 +409,8 @@ def check_evidence(history: History) -> Iterator[Check]:
     for start in history["start"][:1]:
         planned_count = sum(entry["planned_fault_count"] for entry in history["start"])
         yield Check("every planned fault ended", len(history["fault"]) >= planned_count, start)
+        is_overloaded = len(history["overload"]) == start.get("planned_overload_count", 0)
+        yield Check("every planned overload ended", is_overloaded, start)
         yield Check("every host was audited", len(history["end"]) == len(history.roles), start)
         services = [service for service, _ in history.find_proof_times(FORWARDING_SECONDS)]
         freight_count = services.count(FREIGHT_SERVICE)
@@ -409,6 +436,7 @@ CHECKS: dict[str, Callable[[History], Iterator[Check]]] = {
     "P7": check_confinement,
     "P8": check_availability,
     "P9": check_status,
+    "clones": check_clones,
     "replica_state": check_replica_state,
     "evidence": check_evidence,
 }

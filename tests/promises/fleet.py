@@ -70,6 +70,7 @@ class RecordedHost(Host):
         self.clock_link = self.directory / "clock-offset"
         self.event_path = self.data_directory / "events.jsonl"
         self.libraries: list[Path] = []
+        self.wrapper: list[str] = []
         self.event_offset = 0
         self.events: list[Entry] = []
 
@@ -101,7 +102,8 @@ class RecordedHost(Host):
             "WALL_CLOCK_OFFSET_LINK": str(self.clock_link),
             "SYNCED_COPY_DIRECTORY": str(self.synced_directory),
         }
-        self.start_program([TOCSIN, "agent", "-c", self.config_path], env=environment)
+        command = [*self.wrapper, TOCSIN, "agent", "-c", self.config_path]
+        self.start_program(command, env=environment)
 
     def start_hostile_peer(self, build_id: str, bug_id: str) -> None:
         """The peer follows the protocol until its standard input is closed."""

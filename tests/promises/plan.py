@@ -9,6 +9,7 @@ SERVICE_BASE_PORT = 10000
 MAX_SERVICE_COUNT = 16
 ROUND_SECONDS = 9.0
 TRIGGER_DELAY_SECONDS = 1.0
+OVERLOAD_LEAD_SECONDS = 1.5
 FREIGHT_SERVICE = "freight"
 # A witness instance that is attacked only on hosts that are cut off.
 MINORITY_SERVICE = "witness-minority"
@@ -20,6 +21,8 @@ CONNECTED_KINDS = ("short_partition", "partial_partition")
 FAULT_KINDS = (*RESTART_KINDS, "pause_host", "pause_agent", "partition", *CONNECTED_KINDS)
 # The host can send, but receives nothing.
 INBOUND_PARTITION = "inbound_partition"
+# These excuse nothing: every promise must hold on the affected host.
+OVERLOAD_KINDS = ("memory_pressure", "cpu_load", "clone")
 SITE_PARTITION_PERIOD = 6
 MINORITY_PARTITION_PHASE = 2
 BEHAVIOURS = ("lie", "garble", "flood-variants", "withhold", "forge-relayed", "forge-hanging")
@@ -47,6 +50,8 @@ class Options:
     audit_variant_count: int = 4
     # Each cycle of FAULT_KINDS starts with this many one-way cuts.
     inbound_partition_count: int = 0
+    # Each round after the first has this many of OVERLOAD_KINDS, in turn. One machine only.
+    overloads_per_round: int = 0
     # Honest hosts also run this many of TOY_SERVICES. Round I attacks the one with index I.
     toy_count: int = 0
     # For each of those services, from the end of its round's faults.
@@ -95,6 +100,7 @@ class Plan:
         self.fault_kinds = itertools.cycle(kinds + generator.sample(FAULT_KINDS, len(FAULT_KINDS)))
         for round_index in range(options.round_count):
             self.add_round(round_index, generator)
+        self.overloads = self.choose_overloads()
         self.end_time = 1 + options.round_count * ROUND_SECONDS
 
     def add_round(self, round_index: int, generator: Random) -> None:
@@ -117,6 +123,23 @@ class Plan:
                 self.faults.append(Fault(kind, (hosts.pop(), *hostile_hosts), trigger_time + delay))
         service = self.witness_services[round_index % len(self.witness_services)]
         self.outbreaks.append(Outbreak(service, round_index, hosts[0], trigger_time))
+
+    def choose_overloads(self) -> list[Fault]:
+        """Each starts before its round's trigger, on a host without a fault in adjacent rounds."""
+        generator = self.create_generator("overloads")
+        kinds = itertools.cycle(OVERLOAD_KINDS)
+        overloads: list[Fault] = []
+        for outbreak in self.outbreaks[1:]:
+            faulty_hosts = {
+                host
+                for fault in self.faults + overloads
+                if abs(fault.start_time - outbreak.time) < 1.5 * ROUND_SECONDS
+                for host in fault.hosts
+            }
+            hosts = [host for host in self.list_hosts("vulnerable") if host not in faulty_hosts]
+            for host in generator.sample(hosts, min(len(hosts), self.options.overloads_per_round)):
+                overloads.append(Fault(next(kinds), (host,), outbreak.time - OVERLOAD_LEAD_SECONDS))
+        return overloads
 
     def choose_partition_side(self, round_index: int, shuffled_hosts: list[int]) -> tuple[int, ...]:
         """Return no hosts for a round whose faults affect single hosts."""

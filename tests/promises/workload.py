@@ -19,6 +19,7 @@ from tests.promises.fleet import (
     create_single_host,
 )
 from tests.promises.network import ContactMonitor, get_loopback_address
+from tests.promises.overloads import OverloadInjector
 from tests.promises.plan import CLOCK_OFFSETS_SECONDS, FREIGHT_SERVICE, Outbreak, Plan
 from tests.promises.record import Recorder
 from tests.promises.replica_state import audit_replica_state
@@ -77,6 +78,7 @@ class Workload:
         self.vulnerable_hosts = [host for host in self.hosts if host.role == "vulnerable"]
         self.generator = plan.create_generator(f"machine {indexes[0]}")
         self.max_lag_seconds = 0.0
+        self.overloads = OverloadInjector([] if machines else plan.overloads, self.hosts)
 
     def set_start_time(self, unix_time: float) -> None:
         self.start_unix_time = unix_time
@@ -114,11 +116,13 @@ class Workload:
     def run_plan(self) -> None:
         self.create_files()
         try:
+            self.overloads.create_memory_groups()
             self.start_hosts()
             asyncio.run(self.run_phases())
         finally:
             for host in self.hosts:
                 host.stop()
+            self.overloads.close()
             faults.set_wall_clock(self.hosts[0], 0, self.start_unix_time)
         audit_replica_state(self.plan, self.directory / "state", self.recorder)
         audit_screening(self.plan, self.directory / "screening", self.recorder)
@@ -140,6 +144,7 @@ class Workload:
             roles=self.plan.roles,
             unix_time=self.start_unix_time,
             planned_fault_count=sum(len(injector.hosts) for injector in injectors),
+            planned_overload_count=len(self.overloads.overloads),
         )
         background_tasks = [asyncio.create_task(self.poll_events())]
         async with asyncio.TaskGroup() as tasks:
@@ -151,6 +156,8 @@ class Workload:
                 tasks.create_task(congest_links(self.plan, self.recorder))
             for injector in injectors:
                 tasks.create_task(injector.inject_fault())
+            for overload in self.overloads.overloads:
+                tasks.create_task(self.overloads.inject_overload(overload))
             for outbreak in self.plan.outbreaks:
                 tasks.create_task(self.run_outbreak(outbreak))
             if self.honest_hosts:
