@@ -10,7 +10,8 @@
 
 int clock_gettime(clockid_t clock_id, struct timespec* result) {
   if (syscall(SYS_clock_gettime, clock_id, result) != 0) return -1;
-  const char* link_path = clock_id == CLOCK_REALTIME ? getenv("WALL_CLOCK_OFFSET_LINK") : NULL;
+  const int is_wall_clock = clock_id == CLOCK_REALTIME || clock_id == CLOCK_REALTIME_COARSE;
+  const char* link_path = is_wall_clock ? getenv("WALL_CLOCK_OFFSET_LINK") : NULL;
   char offset_text[32] = {0};
   if (link_path != NULL && readlink(link_path, offset_text, sizeof(offset_text) - 1) > 0) {
     result->tv_sec += strtol(offset_text, NULL, 10);
