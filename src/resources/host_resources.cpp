@@ -17,6 +17,7 @@ constexpr Duration kWaitPollInterval = 10ms;
 constexpr Duration kSuspensionDuration = 5s;
 // A deferred alert is checked again within this time, and a failure then renews the shortage.
 constexpr Duration kShortageLifetime = 5min;
+constexpr Duration kRecurrenceTimeout = 10s;
 
 std::int64_t count_tokens(Duration duration) { return duration / 1ms; }
 
@@ -135,7 +136,11 @@ void HostResources::report_failed_check(Shortage suspected_shortage, const std::
     // The shortage may have begun or ended since the last poll.
     const std::uint64_t available_bytes = std::min(available_bytes_, read_available_memory());
     if (available_bytes > replica_sizes_.at(service)->max_bytes) return;
-    shortage_available_bytes_ = available_bytes;
+    // The killed replica's own memory looks like a recovery. So each further one needs more memory.
+    const bool is_continued = shortage_expiry_times_.contains(Shortage::Memory) ||
+                              get_current_time() < recovery_time_ + kRecurrenceTimeout;
+    shortage_available_bytes_ =
+        std::max(available_bytes, is_continued ? shortage_available_bytes_ : 0);
     budget_.suspend_unused_replicas(get_current_time() + kSuspensionDuration);
   }
   shortage_expiry_times_[suspected_shortage] = get_current_time() + kShortageLifetime;
@@ -150,7 +155,10 @@ void HostResources::review_shortages(TimePoint current_time) {
     return available_bytes_ > shortage_available_bytes_ + shortage_available_bytes_ / 8 +
                                   ReplicaBudget::kMinMarginBytes;
   });
-  if (ended_count > 0 && on_recovery_) on_recovery_();
+  if (ended_count == 0) return;
+  recovery_time_ = current_time;
+  shortage_available_bytes_ = std::max(shortage_available_bytes_, available_bytes_);
+  if (on_recovery_) on_recovery_();
 }
 
 ResourceStatus HostResources::get_status() const {

@@ -88,6 +88,7 @@ class HostResources : public asio::execution_context::service {
 
   std::map<Shortage, TimePoint> shortage_expiry_times_;
   std::uint64_t shortage_available_bytes_ = 0;
+  TimePoint recovery_time_;
   std::function<void()> on_recovery_;
 };
 

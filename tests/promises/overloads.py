@@ -48,7 +48,9 @@ def create_clone(original: RecordedHost, directory: Path) -> RecordedHost:
     directory.mkdir()
     recorder = Recorder(directory / "record.jsonl")
     clone = RecordedHost(original.plan, original.index, directory, recorder)
-    shutil.copytree(original.directory, clone.directory, ignore=shutil.ignore_patterns("data"))
+    ignore = shutil.ignore_patterns("data", "synced", "snapshot-*")
+    shutil.copytree(original.directory, clone.directory, symlinks=True, ignore=ignore)
+    clone.synced_directory.mkdir()
     shutil.copy(original.directory.parent / "roster.signed", directory)
     config = re.sub(
         r'(listen = "127\.0\.0\.1:)(\d+)',

@@ -121,7 +121,7 @@ def test_check_is_repeated_when_memory_returns(create_cluster, memory):
     send_request(origin, b"HASH " + OVERFLOW)
     # After these attempts, only the end of the shortage gives another one within a minute.
     wait_until(lambda: host.get_service_status()["inconclusive_check_count"] >= 4)
-    assert "available_mebibytes=" in host.get_status()["resources"]["shortage"]
+    host.wait_for_status(lambda status: "available_mebibytes=" in status["resources"]["shortage"])
     wait_for_warning(host, "has no verdict yet")
     memory.set_limit(AMPLE_MEBIBYTES)
     wait_until(lambda: host.get_status()["filter_count"] == 1, timeout=30)
