@@ -112,7 +112,8 @@ class OverloadInjector:
                 stack.callback(process.kill)
                 pids.append(process.pid)
             await host.recorder.sleep_until(end_time)
-            return {"min_cpu_seconds": min(map(read_cpu_seconds, pids))}
+            min_cpu_seconds = min(map(read_cpu_seconds, pids))
+        return {"min_cpu_seconds": min_cpu_seconds}
 
     async def run_clone(self, host: RecordedHost, end_time: float) -> Entry:
         recorder, plan = host.recorder, host.plan
