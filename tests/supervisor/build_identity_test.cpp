@@ -91,8 +91,11 @@ TEST(BuildIdentityTest, excludes_an_uploaded_library_until_an_operator_restarts_
   EXPECT_EQ(requested.build_id, build_id);
   EXPECT_EQ(FixturePool(requested.replica_spec).run_command("dlopen " + upload), "failed");
 
+  service.run_command("exit 1");
+  EXPECT_EQ(service.wait_for_start(3).build_id, build_id);
+
   service.client->restart_service();
-  EXPECT_TRUE(ReplicaSpec(service.wait_for_start(3).replica_spec).files.contains(upload));
+  EXPECT_TRUE(ReplicaSpec(service.wait_for_start(4).replica_spec).files.contains(upload));
 }
 
 TEST(BuildIdentityTest, keeps_the_installed_content_of_a_data_argument_after_a_crash) {

@@ -125,6 +125,8 @@ class Observer {
         std::exchange(lost_event_count_, event.lost_event_count) != event.lost_event_count;
     if (event.type == kCrashEvent) handle_crash(reinterpret_cast<const CrashEvent&>(event));
     if (event.type == kExecEvent) handle_exec(reinterpret_cast<const ExecEvent&>(event));
+    if (event.type == kFailureEvent && static_cast<int>(event.process_id) == last_server_id_)
+      failure_time_ = get_current_time();
     if (event.type == kListenerEvent || has_gap) schedule_scan();
     if (!server_ || (event.type != kSignalEvent && event.type != kHangupEvent)) return;
     if (event.type == kHangupEvent && static_cast<int>(event.process_id) == server_->process_id)
@@ -198,9 +200,13 @@ class Observer {
       ring_->consume_events();  // The execve may be newer than the last batch.
       TOCSIN_ASSIGN_OR_RETURN(launch, launches_.find_launch(process));
       server_ = {family, 0, {}, std::move(launch)};
-      cause = failure_time_ > listen_time_ ? Cause::RestartAfterCrash : Cause::Start;
+      // A client can cause a failure or a re-execution, so neither installs its files.
+      const bool is_own_restart =
+          failure_time_ > listen_time_ || process.process_id == last_server_id_;
+      cause = is_own_restart ? Cause::RestartAfterCrash : Cause::Start;
       listen_time_ = get_current_time();
     }
+    last_server_id_ = process.process_id;
     if (std::exchange(server_->process_id, process.process_id) != process.process_id)
       server_->pidfd =
           FileDescriptor(static_cast<int>(syscall(SYS_pidfd_open, process.process_id, 0)));
@@ -252,7 +258,8 @@ class Observer {
   bool is_detached_ = false;
   std::uint64_t lost_event_count_ = 0;
   int crashed_process_id_ = 0;
-  TimePoint failure_time_;   // Of the latest crash, or hit that ended a process.
+  TimePoint failure_time_;   // Of the latest crash, failed exit, or hit that ended a process.
+  int last_server_id_ = 0;   // Also after its end.
   TimePoint listen_time_;    // When the latest server was found.
   TimePoint activity_time_;  // Of the latest reason for a scan.
   TimePoint scan_time_;

@@ -47,6 +47,7 @@ enum ProcessEventType {
   kSignalEvent,      // A task has received SIGUSR1 or SIGUSR2, which may start a reload.
   kModuleHoldEvent,  // See ModuleHolds.
   kHangupEvent,      // A task has received SIGHUP.
+  kFailureEvent,     // A process has exited with a status from 1 to 127.
 };
 
 struct ProcessEvent {

@@ -154,6 +154,10 @@ int BPF_PROG(observe_exit, struct task_struct* task) {
   struct ServiceFault* fault = bpf_map_lookup_elem(&service_faults, &service_id);
   if (fault && task->ptrace && task->exit_code == SIGKILL)
     fault->crash_time_ns = bpf_ktime_get_boot_ns();
+  // A greater status reports a signal, as after an operator's stop of a JVM.
+  const int status = task->exit_code >> 8;
+  if (status > 0 && status < 128 && task == task->group_leader)
+    report_event(service_id, kFailureEvent);
   struct CrashEvent* event = bpf_task_storage_get(&handled_faults, task, 0, 0);
   if (!event || !event->signal_number ||
       bpf_ktime_get_boot_ns() - event->header.time_ns > kMaxHandlerTimeNs)

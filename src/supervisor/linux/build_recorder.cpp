@@ -27,9 +27,11 @@ bool is_outdated(const ReplicaFile& file, int current_descriptor) {
 }  // namespace
 
 BuildRecorder::BuildRecorder(ReplicaSpec spec, std::vector<std::string> private_paths,
-                             const std::set<std::string>& late_libraries)
+                             const std::set<std::string>& late_libraries,
+                             std::optional<std::int64_t> installation_time_ns)
     : builder_(std::move(spec), std::move(private_paths)) {
-  accept_installed_files();
+  installation_time_ns ? builder_.set_installation_time(*installation_time_ns)
+                       : accept_installed_files();
   keep_first_error(builder_.add_configured_paths());
   builder_.add_scratch_directory(builder_.get_spec().working_directory);
   for (const std::string& path : late_libraries) {

@@ -24,11 +24,15 @@ class BuildRecorder {
 
   // Adds the configured paths, and the libraries that earlier runs loaded after their start.
   BuildRecorder(ReplicaSpec spec, std::vector<std::string> private_paths,
-                const std::set<std::string>& late_libraries);
+                const std::set<std::string>& late_libraries,
+                std::optional<std::int64_t> installation_time_ns = std::nullopt);
 
   // For a start or reload that an operator has requested; see set_installation_time. A client can
   // cause any other start. Takes up to one clock tick.
   void accept_installed_files();
+  [[nodiscard]] std::int64_t get_installation_time() const {
+    return builder_.get_installation_time();
+  }
   void apply_settings(const ReplicaSettings& settings);
 
   // While the service starts: before execve, after it, after a fork, and after any syscall.

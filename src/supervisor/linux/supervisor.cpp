@@ -523,10 +523,14 @@ class Supervisor {
     const bool has_same_settings = std::exchange(recorded_settings_, settings_) == settings_;
     if (!previous_recorder_) return {std::move(spec), settings_->private_paths, {}};
     BuildRecorder recorder = *std::exchange(previous_recorder_, std::nullopt);
-    if (!has_same_settings || !recorder.is_current(/*keeps_data_files=*/!was_restart_requested_) ||
-        recorder.get_command_program() != spec.program) {
-      BuildRecorder successor(std::move(spec), settings_->private_paths,
-                              recorder.get_late_libraries());
+    const bool has_same_files = recorder.is_current(/*keeps_data_files=*/!was_restart_requested_) &&
+                                recorder.get_command_program() == spec.program;
+    if (!has_same_settings || !has_same_files) {
+      // A client can change the settings, by making the agent request its library.
+      const bool is_installation = was_restart_requested_ || !has_same_files;
+      BuildRecorder successor(
+          std::move(spec), settings_->private_paths, recorder.get_late_libraries(),
+          is_installation ? std::nullopt : std::optional(recorder.get_installation_time()));
       successor.inherit_tls_keys(recorder);
       return successor;
     }

@@ -152,6 +152,22 @@ TEST_F(ObservedServiceTest, late_library_joins_the_build_only_if_it_was_installe
   EXPECT_EQ(FixturePool(starts_.back().replica_spec).run_command("dlopen " + upload), "failed");
 }
 
+TEST_F(ObservedServiceTest, failed_exit_installs_no_upload) {
+  const RunningService first = attach_after_start(kFixtureCommand, "echo a");
+  const std::string upload =
+      write_service_file("libupload.so", require_value(read_file(kSampleLibrary)));
+  run_command("exit 1");
+  wait_for_event(stop_reasons_);
+  start_fixture();
+  wait_for_start(1);
+  EXPECT_EQ(run_command("dlopen " + upload), "ok");
+  client_->update_replica_settings({.requested_libraries = {upload}});
+  ASSERT_TRUE(wait_until(io_context_, [&] {
+    return !starts_.back().replica_spec.settings.requested_libraries.empty();
+  }));
+  EXPECT_EQ(starts_.back().build_id, first.build_id);
+}
+
 TEST_F(ObservedServiceTest, keeps_the_installed_content_of_a_data_argument_after_a_crash) {
   const std::string records = write_service_file("records.yaml", "empty", 0644);
   const std::vector<std::string> command = {kFixtureService, "single", "7000", records};

@@ -21,6 +21,7 @@ class ReplicaSpecBuilder {
   // The Unix time at which an operator last started or reloaded the service. No event that a client
   // can cause may advance it. Until the first call, every file counts as installed.
   void set_installation_time(std::int64_t time_ns) { installation_time_ns_ = time_ns; }
+  [[nodiscard]] std::int64_t get_installation_time() const { return installation_time_ns_; }
   [[nodiscard]] bool is_installed(int descriptor) const;
 
   [[nodiscard]] Result<> add_file(const Path& path, FileRole role);

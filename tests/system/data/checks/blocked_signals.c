@@ -43,8 +43,8 @@ static void report_signal_state(int connection, const struct Request* request) {
   sigset_t signals;
   sigaction(SIGTRAP, NULL, &action);
   pthread_sigmask(SIG_BLOCK, NULL, &signals);
-  dprintf(connection, "handled=%d blocked=%d worker_blocked=%d\n", action.sa_handler == ignore_signal,
-          sigismember(&signals, SIGTRAP), request->is_blocked);
+  dprintf(connection, "handled=%d blocked=%d worker_blocked=%d\n",
+          action.sa_handler == ignore_signal, sigismember(&signals, SIGTRAP), request->is_blocked);
 }
 
 void run_in_thread(int connection, struct Request* request) {
