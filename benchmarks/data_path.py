@@ -193,7 +193,8 @@ def measure_once(workload: Workload, mode: str, cores: list[int], seconds: int) 
             start_process(stack, workload.get_command(directory, PORT))
         else:
             start_tocsin(stack, directory, workload, mode)
-        wait_until(lambda: f":{PORT:04X} " in Path("/proc/net", workload.protocol).read_text())
+        listener_entry = f":{PORT:04X} 00000000:0000"
+        wait_until(lambda: listener_entry in Path("/proc/net", workload.protocol).read_text())
         for pid in list_descendant_pids(os.getpid()):
             pin_process(pid, cores[:1])
         workload.run_load(cores[1:], 1)
