@@ -41,6 +41,12 @@ inherit, and the address map is only a hint for the firewall, which the socket h
 Verdict marks are random for each service. Listing sockets with `pidfd_getfd` was rejected: a brief duplicate can keep a closed socket in the service's epoll set. Only
 activated sockets are duplicated, and the others are listed by sock_diag.
 
+## Handshakes at a closed gate
+
+Handshakes pass, as they did with the proxy, so a client with a short connect timeout survives a closure. The cost appeared in a fault test: the connection belongs to the running
+process, and when the service restarted during the closure, 40 of 40 clients that had sent a record and closed their sockets lost it without an error. The proxy kept such input.
+Holding the SYN too would keep it, and would instead fail clients at their connect timeout. That is not built, and the loss is open.
+
 ## Capture
 
 - The prototype sharded rings by client. One ring over many blocks keeps four times as much of a single large exploit in the same memory.
@@ -92,6 +98,6 @@ The hooks cost 1.2 to 1.7 µs for each small request on the server's core, and a
 testing the port before the full parse, and one allocation for a connection's state and head.
 
 Wrong guess: that sampling is free because it is budgeted. The first traced replay of a long Redis session competes for the service's core for seconds, and cut three
-runs of 3 s to 54 to 75%. The budget bounds only the average.
+runs of 3 s to 54 to 75%. The budget bounds only the average: runs of 20 s kept 89%.
 
 With a filter, Redis is faster than behind the proxy, and the UDP echo slower: each datagram then costs two netlink messages and a wake-up of the loader.

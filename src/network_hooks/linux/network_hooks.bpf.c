@@ -250,14 +250,18 @@ int capture_output(struct __sk_buff* skb) {
   return kPassPacket;
 }
 
-// TCP selectors are corrected by the handshake, but the first datagram is already input.
+// The first datagram is already input, and a crashed service's selector holds the first SYN.
+// Neither would reach filter_input, which corrects selectors.
 static __always_inline int register_socket(struct bpf_sock* socket, const __u32* address) {
   const __u16 port = socket->src_port;
-  if (socket->protocol != kIpProtocolUdp) return 1;
+  const __u32 protocol = socket->protocol;
+  if (protocol != kIpProtocolUdp && protocol != kIpProtocolTcp) return 1;
   // The hook cannot tell whether the kernel has chosen the port.
-  const __u32 attachment_id = port < kFirstEphemeralPort ? find_binding_service(socket) : 0;
-  if (attachment_id || may_have_selector(port)) {
-    correct_selector(make_selector_key(bpf_get_netns_cookie(socket), kIpProtocolUdp, address, port),
+  const int may_be_client = protocol == kIpProtocolUdp && port >= kFirstEphemeralPort;
+  const __u32 attachment_id = may_be_client ? 0 : find_binding_service(socket);
+  // A TCP socket of a service may yet become a client.
+  if (attachment_id ? protocol == kIpProtocolUdp : may_have_selector(port)) {
+    correct_selector(make_selector_key(bpf_get_netns_cookie(socket), protocol, address, port),
                      attachment_id);
   }
   return 1;

@@ -24,6 +24,7 @@ struct RelayRequest {
     QueryConnection,
     ResetConnection,
     ScanSockets,  // The service may have sockets in another namespace, or activated ones.
+    Ping,         // Has no effect, except that the guard sees it leave the channel.
   };
 
   Type type = Type::Start;

@@ -2,6 +2,7 @@
 
 #include <csignal>
 
+#include "platform/descriptor_transfer.h"
 #include "tests/network_hooks/linux/kernel_fixture.h"
 
 namespace tocsin {
@@ -317,6 +318,64 @@ TEST_F(KernelGate, serves_a_listener_that_is_bound_to_an_interface) {
   connection.exchange_messages("TRIG");
   connection.client.send_bytes("GER");
   EXPECT_EQ(connection.service.receive_until_end(), "<reset>");
+}
+
+TEST_F(KernelGate, holds_no_connection_of_a_program_that_takes_over_after_a_crash) {
+  start_attached_service();
+  crash_process();
+  stop_service();
+  guard_.reset();
+  service_socket_ =
+      require_value(open_listener(Protocol::Tcp, *to_socket_address(settings_.listen)));
+  const TimePoint start_time = get_current_time();
+  open_connection().exchange_messages();
+  EXPECT_LT(get_current_time() - start_time, std::chrono::seconds(25));  // The hold lasts 30 s.
+}
+
+TEST_F(KernelGate, counts_the_held_packets_that_the_kernel_discards) {
+  use_udp();
+  start_attached_service();
+  run_shell(
+      "nft 'add table ip other; add chain ip other input { type filter hook input priority 0; }'");
+  close_gate();
+  TestSocket client = connect_client();
+  send_held_input(client);
+  run_shell("nft flush ruleset");
+  open_gate();
+  wait_for_counter(&GuardCounters::queue_overflow_count);
+  close_gate();
+  send_held_input(client);
+  hooks_.reset();
+  wait_for_counter(&GuardCounters::queue_overflow_count, 2);
+}
+
+TEST_F(KernelGate, reports_a_loader_that_has_stopped_reading) {
+  start_attached_service();
+  // The test relays one start, and then plays a paused loader.
+  const FileDescriptor loader = require_value(hooks_->attach_service(attachment_));
+  std::array<int, 2> ends{};
+  ASSERT_EQ(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_NONBLOCK | SOCK_CLOEXEC, 0, ends.data()), 0);
+  const FileDescriptor guard(ends[0]);
+  guard_->set_kernel_channel(settings_.name, FileDescriptor(ends[1]));
+  std::vector<char> buffer(1 << 16);
+  for (const auto& ends_of_hop :
+       {std::pair(guard.get(), loader.get()), std::pair(loader.get(), guard.get())}) {
+    const auto [source, destination] = ends_of_hop;
+    run_until([&] { return wait_until_readable(ends_of_hop.first, {}); });
+    std::vector<FileDescriptor> received;
+    const std::size_t length =
+        receive_some_with_descriptors(source, buffer, received, false).value();
+    std::vector<int> descriptors;
+    for (const FileDescriptor& descriptor : received) descriptors.push_back(descriptor.get());
+    ASSERT_TRUE(send_some_with_descriptors(destination, {buffer.data(), length}, descriptors));
+  }
+  wait_for_status([](const auto& status) {
+    return status.listen_error.starts_with("the loader has read nothing");
+  });
+  wait_for_status([&](const auto& status) {
+    std::ignore = receive_some(guard.get(), buffer);
+    return status.listen_error.empty();
+  });
 }
 
 TEST_F(KernelGate, refuses_connections_to_a_stopped_service) {

@@ -36,6 +36,7 @@ class Attachment {
     const GateState gate =
         service_.gate.get_state(service_.settings.gate_policy, get_current_time());
     const bool is_observed = service_.settings.mode == GuardMode::Observe;
+    if (!is_observed) relay_.ping_loader();
     if (is_observed || (service_.filters.empty() && gate != GateState::Screening))
       screener_.reset();
     if (!is_observed || service_.filters.empty()) return inspector_.reset();

@@ -3,6 +3,7 @@
 #include <sys/epoll.h>
 #include <sys/socket.h>
 
+#include "platform/clock.h"
 #include "platform/descriptor_transfer.h"
 #include "platform/random.h"
 
@@ -16,6 +17,8 @@ constexpr std::size_t kPacketOverheadBytes = 2048;
 // The kernel saves a packet's tail just before it queues the packet.
 constexpr std::uint32_t kMaxUnqueuedTailCount = 64;
 constexpr Duration kSendRetryDelay = std::chrono::milliseconds(1);
+constexpr Duration kPingInterval = std::chrono::seconds(1);
+constexpr std::chrono::seconds kLoaderTimeout(2);
 
 std::size_t get_cost(const PacketHeader& header) {
   return header.payload_length + kPacketOverheadBytes;
@@ -83,6 +86,9 @@ void RelayClient::add_request(const RelayRequest& request) {
 }
 
 void RelayClient::send_requests() {
+  if (const std::size_t byte_count = count_unacknowledged_bytes(channel_.get());
+      byte_count == 0 || byte_count < unread_bytes_)
+    progress_time_ = get_current_time();
   std::span<const RelayRequest> unsent = requests_;
   while (!unsent.empty()) {
     const auto batch = unsent.first(std::min(unsent.size(), kMaxRelayBatchCount));
@@ -92,7 +98,25 @@ void RelayClient::send_requests() {
     unsent = unsent.subspan(batch.size());
   }
   requests_.erase(requests_.begin(), requests_.end() - std::ssize(unsent));
+  unread_bytes_ = count_unacknowledged_bytes(channel_.get());
   if (!requests_.empty()) send_timer_.start(kSendRetryDelay);
+}
+
+void RelayClient::ping_loader() {
+  const TimePoint current_time = get_current_time();
+  if (current_time < next_ping_time_ || has_unread_requests()) return;
+  next_ping_time_ = current_time + kPingInterval;
+  add_request({RelayRequest::Type::Ping});
+}
+
+std::string RelayClient::get_error() const {
+  if (!error_.empty() || unread_bytes_ == 0 ||
+      get_current_time() < progress_time_ + kLoaderTimeout ||
+      count_unacknowledged_bytes(channel_.get()) < unread_bytes_)
+    return error_;
+  return fmt::format(
+      "the loader has read nothing for over {} s, so input that needs a verdict waits",
+      kLoaderTimeout.count());
 }
 
 void RelayClient::receive_messages() {
@@ -108,6 +132,7 @@ void RelayClient::receive_replies() {
   if (!length && length.error() == SocketError::WouldBlock) return;
   if (length.value_or(0) == 0) {
     error_ = "the loader has ended or detached the service, so held input is dropped";
+    service_.counters.queue_overflow_count += queued_packet_count_;
     while (!queues_.empty()) remove_queue(queues_.begin()->first);
     set_watched(channel_, false);
     channel_.reset();
@@ -154,8 +179,10 @@ void RelayClient::receive_packets(std::uint64_t namespace_cookie, Queue& queue) 
     const std::uint32_t tail_number = get_first_tail_number(*rings_);
     const ssize_t length = recv(queue.socket.get(), buffer.data(), buffer.size(), MSG_DONTWAIT);
     if (length >= 0) {
-      if (const auto message = parse_queue_message({buffer.data(), std::size_t(length)}))
-        handle_packet(namespace_cookie, queue, *message);
+      const auto message = parse_queue_message({buffer.data(), std::size_t(length)});
+      // Anything else is the error for a verdict on a packet that the kernel has discarded.
+      if (!message) ++service_.counters.queue_overflow_count;
+      if (message) handle_packet(namespace_cookie, queue, *message);
     } else if (errno == ENOBUFS) {
       ++service_.counters.queue_overflow_count;
     } else {
@@ -190,12 +217,14 @@ bool RelayClient::reserve_capacity(const PacketHeader& header) {
     return false;
   client_bytes += get_cost(header);
   queued_bytes_ += get_cost(header);
+  ++queued_packet_count_;
   return true;
 }
 
 void RelayClient::release_capacity(const PacketHeader& header) {
   const auto entry = client_bytes_.find(get_client_address(header.flow));
   queued_bytes_ -= get_cost(header);
+  --queued_packet_count_;
   if ((entry->second -= get_cost(header)) == 0) client_bytes_.erase(entry);
 }
 

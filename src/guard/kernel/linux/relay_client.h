@@ -91,7 +91,9 @@ class RelayClient {
   // A sock_diag socket of the flow's namespace, or -1.
   [[nodiscard]] int get_diagnostics_socket(const FlowLocation& location) const;
   // Empty while verdicts reach the kernel.
-  [[nodiscard]] const std::string& get_error() const { return error_; }
+  [[nodiscard]] std::string get_error() const;
+  // Lets get_error notice a loader that has stopped while no packet waits. Rate-limited.
+  void ping_loader();
 
  private:
   friend class QueuedPacket;
@@ -128,6 +130,10 @@ class RelayClient {
   std::vector<RelayRequest> requests_;
   std::map<MappedAddress, std::size_t> client_bytes_;
   std::size_t queued_bytes_ = 0;
+  std::size_t queued_packet_count_ = 0;
+  std::size_t unread_bytes_ = 0;  // In the channel, after the last send.
+  TimePoint progress_time_;       // When the loader was last seen to have read a message, or all.
+  TimePoint next_ping_time_;
   std::string error_ = "the loader has not answered yet";
 };
 
