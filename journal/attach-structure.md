@@ -14,7 +14,7 @@ unit's own. Attaching needs root for the kernel programs, but the agent parses p
 | How the agent sees a live service | Three interfaces: observer, controller and installer of execution filters | One monitor: on the kernel path these are the observer's channel, systemd or the launcher, and the observer again |
 | Who may attach what | `--grant USER=FILE` names the agent's root-owned configuration | A separate list of users and cgroups: a hand-written `unit` table would fail until a second file was edited, and an undo would have two files to keep consistent |
 | The restart policy | The loader writes it below `/run` while the mode is `enforce` | A drop-in file from `adopt`: it would be wrong after an edit of `mode` or a directive, and absent for a hand-written table |
-| Its content | `RestartForceExitStatus=` with the fatal signals, 50 ms, no start limit | `Restart=on-failure`: it weakens `Restart=always`, and retries a bad configuration for ever. The prototype's delay of 0 makes a crash during the start a busy loop. |
+| Its content | `RestartForceExitStatus=` with the fatal signals. The agent resets the start count after each recovery from a crash. | `Restart=on-failure`: it weakens `Restart=always`, and retries a bad configuration for ever. |
 | Where sd-bus is linked | In the loader and the observer. `adopt` asks the loader, which also probes the kernel. | In `tocsin`: every agent would load libsystemd and its libraries |
 | When a unit is detached | When its table is removed | When the agent exits: the gate would fail open |
 | When a `command` is detached | When its cgroup has neither a process nor the agent's lock | A request from the agent: a killed agent sends none |
@@ -31,6 +31,9 @@ These were decided by reading; only the chosen column was built.
   needs `/etc/pam.d`, which no start reads, so `adopt` still lists such files. It goes once replicas find files on demand.
 - A loader that root's command had started ran for as long as anything was attached. It had no grants, so it would have kept
   the packaged loader and agent out for good. It now exits when it has no client.
+- The first policy also set `RestartSec=50ms` and removed the start limit. Both apply to every restart, so a unit with
+  `Restart=on-failure` and `RestartSec=30` whose start failed was retried 18 times in 5 s, without end. It was also written for
+  `Type=oneshot` units, which systemd then refuses to load.
 - The agent recognised an isolated service on its sockets by its tracer. A service on the kernel path has none, so the name of
   its cgroup now counts too. Its cgroup mount is read-only, or it could leave the cgroup in which it is observed.
 

@@ -99,7 +99,8 @@ def test_enforce_mode_adds_only_a_restart_after_a_crash(host):
         process_id = host.get_main_pid("store")
         host.run_shell(f"kill -SEGV {process_id}")
         wait_until(lambda: host.get_main_pid("store") not in (0, process_id))
-        wait_until(lambda: send_request(host, "ping"))
+        wait_until(lambda: host.get_service_status()["pid"] != process_id)
+        assert send_request(host, "ping") == "ok"
     assert "tocsin" not in host.run_shell("systemctl show -P After,Wants,Requires store").stdout
 
     run = host.describe_run("store")
@@ -107,6 +108,33 @@ def test_enforce_mode_adds_only_a_restart_after_a_crash(host):
     host.run("config", "reload")
     wait_until(lambda: "tocsin" not in host.run_shell("systemctl cat store").stdout)
     assert host.describe_run("store") == run
+
+
+def test_enforce_mode_keeps_the_delay_and_limit_of_other_restarts(host):
+    start_store(host, "Restart=on-failure\nRestartSec=30")
+    query = "systemctl show -p Restart,RestartUSec,StartLimitIntervalUSec,StartLimitBurst store"
+    expected_settings = host.run_shell(query).stdout
+    host.run("service", "adopt", "store", "--apply", "--mode", "enforce")
+    assert host.run_shell(query).stdout == expected_settings
+
+
+def test_enforced_oneshot_unit_still_restarts(host):
+    command = "/sbin/start-stop-daemon --start --background --name absent"
+    command += " --startas /usr/bin/python3 -- /opt/server.py"
+    settings = f"Type=oneshot\nRemainAfterExit=yes\nExecStart=\nExecStart={command}"
+    adopt_store(host, "--mode", "enforce", settings=settings)
+    host.run_shell("systemctl restart store")
+    wait_until(lambda: send_request(host, "ping"))
+
+
+def test_adoption_finishes_after_sigterm(host):
+    start_store(host)
+    program = "/usr/lib/tocsin/tocsin-observer"
+    host.run_shell(f"mv {program} {program}.real")
+    host.write_file(program, f'#!/bin/sh\nkill $(cat /run/adopt.pid)\nexec {program}.real "$@"\n')
+    host.run_shell(f"chmod +x {program}")
+    host.run_shell("echo $$ >/run/adopt.pid; exec tocsin service adopt store --apply")
+    assert host.get_service_status()["running"]
 
 
 def test_undo_opens_the_gate_without_an_agent(host):

@@ -101,7 +101,18 @@ LiveServiceHandlers AttachedService::get_observer_handlers() {
   LiveServiceHandlers handlers = handlers_;
   handlers.on_ready = [this](const RunningService& service) {
     is_running_ = true;
+    // With the unit's start limit, a few exploits would leave it down.
+    if (std::exchange(has_crashed_, false) && service_.is_enforced() && !service_.unit().empty())
+      send_command(Request::RESET_START_COUNT);
     handlers_.on_ready(service);
+  };
+  handlers.on_crash = [this](const ServiceCrash& crash) {
+    has_crashed_ = true;
+    handlers_.on_crash(crash);
+  };
+  handlers.on_filter_hit = [this](const ExecutionFilterHit& hit) {
+    has_crashed_ |= hit.action == HitAction::EndedProcess;
+    handlers_.on_filter_hit(hit);
   };
   handlers.on_stopped = [this](const std::string& reason) {
     is_running_ = false;

@@ -53,7 +53,8 @@ class AttachedService final : public ServiceController {
   std::list<std::optional<LoaderCall>> commands_;
   FileDescriptor observer_channel_;
   bool is_attached_ = false;
-  bool is_running_ = false;  // According to the observer.
+  bool is_running_ = false;   // According to the observer.
+  bool has_crashed_ = false;  // Since the last start.
   std::string error_message_;
   Duration retry_delay_{};
   asio::steady_timer retry_timer_{io_context_};

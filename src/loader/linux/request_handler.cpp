@@ -133,6 +133,11 @@ Result<LoaderReply> handle_loader_request(AttachmentTable& table, const Grants& 
       return table.open_observer_channel(*service_id).map(make_channel_reply);
     case Request::SET_MODE:
       return table.set_mode(*service_id, service.is_enforced()).map(make_empty_reply);
+    case Request::RESET_START_COUNT:
+      return SystemdClient::connect()
+          .and_then(
+              [&](SystemdClient systemd) { return systemd.reset_start_count(attached->unit()); })
+          .map(make_empty_reply);
     case Request::RESTART:
     case Request::KILL_AND_RESTART:
       return restart_service(*attached, request.action() == Request::KILL_AND_RESTART)

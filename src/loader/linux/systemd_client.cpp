@@ -13,6 +13,7 @@ constexpr const char* kAddress = "unix:path=/run/systemd/private";
 constexpr const char* kDestination = "org.freedesktop.systemd1";
 constexpr const char* kManagerPath = "/org/freedesktop/systemd1";
 constexpr const char* kManagerInterface = "org.freedesktop.systemd1.Manager";
+constexpr const char* kServiceInterface = "org.freedesktop.systemd1.Service";
 constexpr const char* kUnitInterface = "org.freedesktop.systemd1.Unit";
 
 // Owns the error of one call.
@@ -30,6 +31,12 @@ struct BusError : sd_bus_error {
 std::string take_string(char* text) {
   const std::unique_ptr<char, decltype(&free)> owner(text, free);
   return text != nullptr ? text : "";
+}
+
+std::string get_unit_path(const std::string& name) {
+  char* path = nullptr;
+  sd_bus_path_encode("/org/freedesktop/systemd1/unit", name.c_str(), &path);
+  return take_string(path);
 }
 
 // systemd puts an underscore before a name that could clash with a file of the cgroup.
@@ -90,15 +97,13 @@ Result<> SystemdClient::call_manager(const char* method, const char* signature,
 }
 
 Result<UnitLocation> SystemdClient::locate_unit(const std::string& name) {
-  char* encoded_path = nullptr;
-  sd_bus_path_encode("/org/freedesktop/systemd1/unit", name.c_str(), &encoded_path);
-  const std::string path = take_string(encoded_path);
+  const std::string path = get_unit_path(name);
   // systemd loads a unit when its object is used.
   const Result<std::string> load_state = get_property(path, kUnitInterface, "LoadState");
   if (!load_state)
     return make_error("unit=\"{}\": {}", escape_bytes(name), load_state.error().message);
-  const char* const interface = name.ends_with(".scope") ? "org.freedesktop.systemd1.Scope"
-                                                         : "org.freedesktop.systemd1.Service";
+  const char* const interface =
+      name.ends_with(".scope") ? "org.freedesktop.systemd1.Scope" : kServiceInterface;
   TOCSIN_ASSIGN_OR_RETURN(id, get_property(path, kUnitInterface, "Id"));
   TOCSIN_ASSIGN_OR_RETURN(cgroup, get_property(path, interface, "ControlGroup"));
   if (!cgroup.empty()) return UnitLocation{id, Path(cgroup).relative_path()};
@@ -108,6 +113,17 @@ Result<UnitLocation> SystemdClient::locate_unit(const std::string& name) {
   TOCSIN_ASSIGN_OR_RETURN(root, get_property(kManagerPath, kManagerInterface, "ControlGroup"));
   return UnitLocation{id,
                       Path(root).relative_path() / expand_slice(slice) / escape_cgroup_name(id)};
+}
+
+Result<std::string> SystemdClient::get_service_type(const std::string& name) {
+  return get_property(get_unit_path(name), kServiceInterface, "Type");
+}
+
+Result<> SystemdClient::reset_start_count(const std::string& name) {
+  TOCSIN_ASSIGN_OR_RETURN(state, get_property(get_unit_path(name), kUnitInterface, "ActiveState"));
+  // The call also clears the result of a failed run, on which Restart= depends.
+  if (state != "active" && state != "activating") return {};
+  return call_manager("ResetFailedUnit", "s", name.c_str());
 }
 
 Result<> SystemdClient::restart_unit(const std::string& name) {

@@ -23,6 +23,9 @@ class SystemdClient {
 
   // `name` ends with .service or .scope.
   [[nodiscard]] Result<UnitLocation> locate_unit(const std::string& name);
+  [[nodiscard]] Result<std::string> get_service_type(const std::string& name);
+  // If the unit is active, its earlier starts no longer count against its start limit.
+  [[nodiscard]] Result<> reset_start_count(const std::string& name);
   // Queues the restart, which does not count against the unit's start limit.
   [[nodiscard]] Result<> restart_unit(const std::string& name);
   // `systemctl daemon-reload`.
