@@ -48,9 +48,15 @@ def start_store(host, settings="", source=STORE_SOURCE):
     wait_until(lambda: send_request(host, "ping"))
 
 
+def has_restart_policy(host):
+    return "tocsin-restart" in host.run_shell("systemctl show -P DropInPaths store").stdout
+
+
 def adopt_store(host, *options, **unit_options):
     start_store(host, **unit_options)
     host.run("service", "adopt", "store", "--apply", *options)
+    if "enforce" in options and "oneshot" not in unit_options.get("settings", ""):
+        wait_until(lambda: has_restart_policy(host))
 
 
 def start_stock_unit(host, unit):
@@ -115,6 +121,7 @@ def test_enforce_mode_keeps_the_delay_and_limit_of_other_restarts(host):
     query = "systemctl show -p Restart,RestartUSec,StartLimitIntervalUSec,StartLimitBurst store"
     expected_settings = host.run_shell(query).stdout
     host.run("service", "adopt", "store", "--apply", "--mode", "enforce")
+    wait_until(lambda: has_restart_policy(host))
     assert host.run_shell(query).stdout == expected_settings
 
 
@@ -127,14 +134,28 @@ def test_enforced_oneshot_unit_still_restarts(host):
     wait_until(lambda: send_request(host, "ping"))
 
 
-def test_adoption_finishes_after_sigterm(host):
-    start_store(host)
+def delay_observer(host, command):
+    """Make an observer start only after the shell command has ended."""
     program = "/usr/lib/tocsin/tocsin-observer"
     host.run_shell(f"mv {program} {program}.real")
-    host.write_file(program, f'#!/bin/sh\nkill $(cat /run/adopt.pid)\nexec {program}.real "$@"\n')
+    host.write_file(program, f'#!/bin/sh\n{command}\nexec {program}.real "$@"\n')
     host.run_shell(f"chmod +x {program}")
+
+
+def test_adoption_finishes_after_sigterm(host):
+    start_store(host)
+    delay_observer(host, "kill $(cat /run/adopt.pid)")
     host.run_shell("echo $$ >/run/adopt.pid; exec tocsin service adopt store --apply")
     assert host.get_service_status()["running"]
+
+
+def test_clients_are_served_during_an_adoption_in_enforce_mode(host):
+    start_store(host)
+    request = "exec 3<>/dev/tcp/127.0.0.1/7000; printf ping >&3; cat <&3"
+    delay_observer(host, f"timeout 10 bash -c '{request}' >/run/reply")
+    host.run("service", "adopt", "store", "--apply", "--mode", "enforce")
+    assert host.run_shell("cat /run/reply").stdout == "ok"
+    assert host.get_service_status()["mode"] == "enforce"
 
 
 def test_undo_opens_the_gate_without_an_agent(host):

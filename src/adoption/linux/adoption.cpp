@@ -59,10 +59,10 @@ const ServiceConfig* find_unit_service(const Config& config, const std::string& 
 }
 
 std::string format_service_table(const AdoptionPlan& plan, const AdoptionChoices& choices,
-                                 const SessionFiles& files) {
-  std::string table = fmt::format(
-      "[[service]]\nname = {}\nunit = {}\nmode = \"{}\"\n", format_toml_value(plan.service_name),
-      format_toml_value(plan.unit_name), to_string(choices.mode.value_or(GuardMode::Observe)));
+                                 GuardMode mode, const SessionFiles& files) {
+  std::string table = fmt::format("[[service]]\nname = {}\nunit = {}\nmode = \"{}\"\n",
+                                  format_toml_value(plan.service_name),
+                                  format_toml_value(plan.unit_name), to_string(mode));
   if (std::vector<std::string> networks = choices.allowed_networks; !networks.empty()) {
     networks.insert(networks.end(), {"127.0.0.0/8", "::1/128"});
     table += fmt::format("allow = {}\n", format_toml_value(networks));
@@ -110,8 +110,10 @@ Result<AdoptionPlan> plan_adoption(const std::string& unit_name, const AdoptionC
     plan.service_name =
         plan.unit_name.substr(0, std::min(plan.unit_name.find('@'), plan.unit_name.rfind('.')));
   }
-  plan.service_table = format_service_table(
-      plan, choices, find_session_files(plan.unit_name, unit.cgroup_directory()));
+  const SessionFiles files = find_session_files(plan.unit_name, unit.cgroup_directory());
+  plan.service_table =
+      format_service_table(plan, choices, choices.mode.value_or(GuardMode::Observe), files);
+  plan.observing_table = format_service_table(plan, choices, GuardMode::Observe, files);
   TOCSIN_ASSIGN_OR_RETURN(text, read_file(config_path));
   TOCSIN_RETURN_IF_ERROR(
       parse_config(append_unit_table(text, plan.unit_name, plan.service_table), config.path));
@@ -125,10 +127,15 @@ Result<> apply_adoption(const AdoptionPlan& plan, const AdoptionContext& context
   TOCSIN_RETURN_IF_ERROR(context.reload_agent());
   if (plan.service_table.empty() || has_unit_table(text, plan.unit_name)) return {};
   ignore_stop_signals();
-  TOCSIN_RETURN_IF_ERROR(write_config(context.config_path,
-                                      append_unit_table(text, plan.unit_name, plan.service_table)));
-  const Result<> result = context.reload_agent().and_then(
-      [&] { return context.wait_until_attached(plan.service_name); });
+  const auto apply_table = [&](const std::string& table) {
+    return write_config(context.config_path, append_unit_table(text, plan.unit_name, table))
+        .and_then(context.reload_agent)
+        .and_then([&] { return context.wait_until_attached(plan.service_name); });
+  };
+  // In enforce mode all input would wait until the observer has recorded the service's build.
+  Result<> result = apply_table(plan.observing_table);
+  if (result && plan.service_table != plan.observing_table)
+    result = apply_table(plan.service_table);
   if (result) return {};
   const Result<> undone = write_config(context.config_path, text).and_then([&] {
     return detach_removed_service(context);

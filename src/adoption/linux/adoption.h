@@ -26,7 +26,8 @@ struct AdoptionChoices {
 struct AdoptionPlan {
   std::string unit_name;  // With its suffix, and without an alias.
   std::string service_name;
-  std::string service_table;  // TOML. Empty if the configuration has the unit already.
+  std::string service_table;    // TOML. Empty if the configuration has the unit already.
+  std::string observing_table;  // The same in observe mode.
 };
 
 // Changes nothing. Fails if the unit does not run, or this kernel cannot attach to it.
