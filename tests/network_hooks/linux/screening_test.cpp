@@ -240,6 +240,8 @@ TEST_F(KernelScreening, passes_no_exploit_while_the_queue_overflows) {
   start_screened_service();
   const int guard_id = guard_->get_guard_pid().value();
   kill(guard_id, SIGSTOP);
+  siginfo_t information{};
+  ASSERT_EQ(waitid(P_PID, guard_id, &information, WSTOPPED), 0);
   for (int count = 0; count < 400; ++count)
     connect_client("127.0.0.2").send_bytes("TRIGGER" + Bytes(60000, 'x'));
   EXPECT_FALSE(has_service_input());
