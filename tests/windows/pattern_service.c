@@ -1,6 +1,7 @@
-// pattern-service PORT threads|pipe|late-pipe|sleep|event: a TCP service that uses common patterns
-// of Windows programs, with planted bugs. A request is a command letter, an argument and a newline.
-// With sleep or event, one thread polls the sockets between timed waits of that kind.
+// pattern-service PORT threads|pool|pipe|late-pipe|sleep|event: a TCP service that uses common
+// patterns of Windows programs, with planted bugs. A request is a command letter, an argument and a
+// newline. With sleep or event, one thread polls the sockets between timed waits of that kind. With
+// pool, one thread serves all connections in turn, and starts at the first.
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -8,12 +9,13 @@
 
 #define OWN_FRAME __attribute__((noipa))
 enum { BUFFER_BYTES = 32, MAX_REQUEST_BYTES = 1024, MAX_CLIENT_COUNT = 64, POLL_INTERVAL_MS = 600 };
-enum { EVENT_INTERVAL_MS = 100 };
+enum { EVENT_INTERVAL_MS = 100, DEFERRAL_MS = 400 };
 enum { CONTROL_FLOW_GUARD_CODE = 10, SHADOW_STACK_CODE = 57, FATAL_EXCEPTION_CODE = 0x1234 };
 
 static volatile LONG request_count;
 static volatile LONG needs_late_pipe;
 static char* reserved_page;
+static SRWLOCK deferral_lock = SRWLOCK_INIT;
 
 OWN_FRAME static void use_buffer(char* buffer) { (void)buffer; }
 
@@ -196,6 +198,14 @@ OWN_FRAME static long run_request(char command, const char* data, size_t length)
   return command == '#' ? request_count : 0;
 }
 
+// Runs after the reply. With '+', requests wait for each other.
+static void run_deferred_request(char command, const char* data, size_t length) {
+  if (command == '+') AcquireSRWLockExclusive(&deferral_lock);
+  Sleep(DEFERRAL_MS);
+  if (command == '+') ReleaseSRWLockExclusive(&deferral_lock);
+  overwrite_return_address(data, length);
+}
+
 // Returns the result of recv.
 static int serve_request(SOCKET client) {
   char request[MAX_REQUEST_BYTES];
@@ -207,6 +217,7 @@ static int serve_request(SOCKET client) {
   while (*request == 'V' && send(client, "event\n", 6, 0) > 0) Sleep(EVENT_INTERVAL_MS);
   request[length - 1] = '\0';
   send(client, reply, sprintf(reply, "%ld\n", run_request(*request, request + 1, length - 2)), 0);
+  if (*request == 'C' || *request == '+') run_deferred_request(*request, request + 1, length - 2);
   return length;
 }
 
@@ -214,6 +225,25 @@ static DWORD WINAPI serve_client(void* parameter) {
   while (serve_request((SOCKET)parameter) > 0) {
   }
   return closesocket((SOCKET)parameter);
+}
+
+static DWORD WINAPI serve_queue(void* queue) {
+  DWORD unused_length;
+  ULONG_PTR client;
+  OVERLAPPED* unused_operation;
+  while (GetQueuedCompletionStatus(queue, &unused_length, &client, &unused_operation, INFINITE)) {
+    serve_request(client);
+    closesocket(client);
+  }
+  return 0;
+}
+
+static void queue_clients(SOCKET listener) {
+  const HANDLE queue = CreateIoCompletionPort(INVALID_HANDLE_VALUE, NULL, 0, 1);
+  for (BOOL is_first = TRUE;; is_first = FALSE) {
+    PostQueuedCompletionStatus(queue, 0, accept(listener, NULL, NULL), NULL);
+    if (is_first) start_thread(serve_queue, queue);
+  }
 }
 
 static void poll_sockets(SOCKET listener, HANDLE event) {
@@ -247,6 +277,7 @@ int main(int argument_count, char** arguments) {
   const struct sockaddr_in address = {.sin_family = AF_INET, .sin_port = htons(atoi(arguments[1]))};
   if (bind(listener, (const struct sockaddr*)&address, sizeof address) != 0) return 1;
   listen(listener, SOMAXCONN);
+  if (strcmp(mode, "pool") == 0) queue_clients(listener);
   if (strcmp(mode, "sleep") == 0) poll_sockets(listener, NULL);
   if (strcmp(mode, "event") == 0) poll_sockets(listener, CreateEventA(NULL, FALSE, FALSE, NULL));
   for (;;) start_thread(serve_client, (void*)accept(listener, NULL, NULL));

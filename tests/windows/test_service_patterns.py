@@ -1,7 +1,9 @@
 """Common patterns of Windows services. Every trigger carries an unmapped address or a token."""
 
 import contextlib
+import select
 import socket
+import time
 
 import pytest
 
@@ -71,24 +73,63 @@ def test_way_of_waiting_prevents_neither_proof_nor_screening(cluster, mode):
     assert_is_blocked(host, make_overflow(b"R", b"h"))
 
 
-def test_subscribers_of_an_event_stream_are_screened_together(cluster):
-    (host,) = start_services(cluster)
+def start_screened_service(cluster, mode="threads"):
+    (host,) = start_services(cluster, mode)
     exchange(host, make_overflow(b"R"))
     wait_until_covered(host)
     wait_until(lambda: exchange(host, b"Rbenign\n") == b"0\n")
+    return host
+
+
+@contextlib.contextmanager
+def send_concurrently(host, requests):
     with contextlib.ExitStack() as stack:
         address = ("127.0.0.1", host.port)
-        subscribers = [
+        connections = [
             stack.enter_context(socket.create_connection(address, TIMEOUT_SECONDS))
-            for _ in range(20)
+            for _ in requests
         ]
-        for subscriber in subscribers:
-            subscriber.sendall(b"V\n")
+        for connection, request in zip(connections, requests):
+            connection.sendall(request)
+        yield connections
+
+
+def test_subscribers_of_an_event_stream_are_screened_together(cluster):
+    host = start_screened_service(cluster)
+    with send_concurrently(host, 20 * [b"V\n"]) as subscribers:
         assert [subscriber.recv(6) for subscriber in subscribers] == 20 * [b"event\n"]
         assert [exchange(host, b"Rbenign\n") for _ in range(5)] == 5 * [b"0\n"]
         # Isolated replicas need a second for each subscriber, and a backlog starts all three.
         assert host.get_service_status()["guard"]["screener_count"] < 4
         assert_is_blocked(host, make_overflow(b"R", b"h"))
+
+
+def test_requests_overtake_subscribers_whose_sleeps_are_awaited(cluster):
+    host = start_screened_service(cluster)
+
+    # An attempt fails if its first request shares a round with the last subscriber.
+    def has_overtaken_subscriber():
+        with send_concurrently(host, 20 * [b"V\n"]) as subscribers:
+            time.sleep(0.4)
+            assert [exchange(host, b"Rbenign\n") for _ in range(2)] == 2 * [b"0\n"]
+            served_subscribers = select.select(subscribers, [], [], 0)[0]
+            assert [subscriber.recv(6) for subscriber in subscribers] == 20 * [b"event\n"]
+        return len(served_subscribers) < len(subscribers)
+
+    wait_until(has_overtaken_subscriber)
+
+
+@pytest.mark.parametrize(
+    "mode, command", [("threads", b"C"), ("threads", b"+"), ("pool", b"C")], ids=str
+)
+def test_overflow_after_reply_and_sleep_is_blocked_behind_another_sleep(cluster, mode, command):
+    host = start_screened_service(cluster, mode)
+    request_count = int(exchange(host, b"#\n"))
+    with send_concurrently(host, [command + b"benign\n"]) as (predecessor,):
+        time.sleep(0.15)  # The variant must also be blocked if it misses the predecessor's sleep.
+        assert exchange(host, make_overflow(command, b"h")) == b""
+        assert predecessor.recv(16) == b"0\n"
+    assert exchange(host, b"#\n") == b"%d\n" % (request_count + 2)
 
 
 def test_program_whose_file_name_is_not_ascii_is_protected(cluster):

@@ -67,19 +67,28 @@ bool LongLivedReplica::handle_events() {
   return !hits.empty() || !events.exec_calls.empty() || events.outcome;
 }
 
-bool LongLivedReplica::check_idle(int hop_count, bool /*has_unanswered_input*/) {
+bool LongLivedReplica::check_idle(int hop_count, bool has_unanswered_input) {
+  // Unanswered input may be waiting for any thread that sleeps.
+  const bool may_defer_sleeps = !has_unanswered_input && !is_isolated_;
   Activity activity = Activity::Blocked;
-  while (blocked_scan_count_ < hop_count &&
-         (activity = replica_->scan_threads()) == Activity::Blocked)
-    ++blocked_scan_count_;
-  is_awaiting_sleep_ = activity == Activity::Sleeping;
-  has_seen_sleep_ |= is_awaiting_sleep_;
-  if (activity == Activity::Sleeping && get_current_time() - round_start_time_ > kMaxSleepLoopTime)
+  bool is_idle = true;
+  for (; is_idle && blocked_scan_count_ < hop_count; ++blocked_scan_count_) {
+    activity = replica_->scan_threads();
+    is_idle =
+        activity == Activity::Blocked || (activity == Activity::Sleeping && may_defer_sleeps &&
+                                          threads_.can_defer_sleeps(replica_->get_thread_waits()));
+  }
+  has_seen_sleep_ |= activity == Activity::Sleeping;
+  is_awaiting_sleep_ = activity == Activity::Sleeping && !is_idle;
+  if (is_awaiting_sleep_ && get_current_time() - round_start_time_ > kMaxSleepLoopTime)
     replica_->ignore_current_sleeps();
   restart_scan();
-  const bool is_idle = !handle_events() && activity == Activity::Blocked;
-  if (!is_idle) check_round_limits();
-  return is_idle;
+  if (handle_events() || !is_idle) {
+    check_round_limits();
+    return false;
+  }
+  threads_.record_idle_scan(replica_->get_thread_waits(), has_unanswered_input, get_current_time());
+  return true;
 }
 
 void LongLivedReplica::observe_background_tasks() {
@@ -96,13 +105,34 @@ bool ReplicaConnection::transfer_data() {
   return false;
 }
 
+void ReplicaConnection::add_sleeps(TimePoint start_time) {
+  for (const auto& [serial_number, sleep_start_time] : threads_.get_sleeps()) {
+    if (sleep_start_time >= start_time) sleeping_threads_.insert(serial_number);
+  }
+}
+
+bool ReplicaConnection::check_sleeps() {
+  std::erase_if(sleeping_threads_, [this](std::uint64_t serial_number) {
+    return !threads_.get_sleeps().contains(serial_number);
+  });
+  return !sleeping_threads_.empty();
+}
+
 ScreenedSession::StepState ScreenedSession::check_step(bool is_only_connection) {
   ReplicaConnection& socket = step_->connection->socket;
   // A polling thread may hold the input. One more round observes what it has done in its turn.
   if (socket.has_polling_thread() && !step_->is_history && requests_.front().awaits_timers() &&
       !std::exchange(step_->waits.has_polling_delay_elapsed, socket.has_polling_delay_elapsed()))
     return StepState::Waiting;
-  if (socket.is_settled()) return StepState::Complete;
+  if (socket.is_settled()) {
+    std::optional<TimePoint>& deadline = step_->waits.sleep_deadline;
+    if (!deadline) {
+      deadline = get_current_time() + kMaxSleepLoopTime;
+      socket.add_sleeps(step_->start_time);
+    }
+    if (get_current_time() > *deadline) socket.clear_sleeps();
+    return socket.check_sleeps() ? StepState::Waiting : StepState::Complete;
+  }
   if (!socket.is_silent()) return StepState::Waiting;
   // The replica may read the input after the scan of its threads, so another round follows.
   const bool was_consumed =

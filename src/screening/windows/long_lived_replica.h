@@ -2,6 +2,7 @@
 
 #include "sandbox/windows/replay/client_connection.h"
 #include "screening/replica_round.h"
+#include "screening/windows/connection_threads.h"
 
 namespace tocsin {
 
@@ -18,16 +19,17 @@ class LongLivedReplica : public ReplicaRound {
   void restart_limits();
   void check_round_limits();
   bool wait_for_activity(pollfd& entry, Duration timeout);
-  // hop_count scans in a row must find every thread blocked.
+  // hop_count scans in a row must find every thread blocked, or in a sleep that its own step can
+  // await.
   [[nodiscard]] bool check_idle(int hop_count, bool has_unanswered_input);
   void restart_scan() { blocked_scan_count_ = 0; }
   void observe_background_tasks();
   void simulate_helper_output() {
     replica_->set_conditions({.helper_output = Bytes(kHelperOutput)});
   }
-  void set_isolation(bool /*is_isolated*/) {}  // No sleep is skipped.
+  void set_isolation(bool is_isolated) { is_isolated_ = is_isolated; }
 
-  [[nodiscard]] bool has_request_sleeps() const { return false; }  // check_idle awaits them.
+  [[nodiscard]] bool has_request_sleeps() const { return !threads_.get_sleeps().empty(); }
   [[nodiscard]] bool is_awaiting_sleep() const { return is_awaiting_sleep_; }
   [[nodiscard]] bool is_full() const { return connection_token_.use_count() > kMaxConnectionCount; }
   [[nodiscard]] const ReplicaSpec& get_spec() const { return replica_->get_spec(); }
@@ -43,7 +45,9 @@ class LongLivedReplica : public ReplicaRound {
   std::vector<ExecutionFilterHit> hits_;  // The replica's lock protects them.
   std::unique_ptr<Replica> replica_;
   std::shared_ptr<bool> connection_token_ = std::make_shared<bool>();
+  ConnectionThreads threads_;
   int blocked_scan_count_ = 0;
+  bool is_isolated_ = false;
   bool has_seen_sleep_ = false;
   bool is_awaiting_sleep_ = false;
   TimePoint round_start_time_;
@@ -59,7 +63,16 @@ class ReplicaConnection : public ClientConnection {
                     std::size_t socket_index)
       : ClientConnection(*replica.replica_, listener_index, socket_index, tls,
                          kMaxRetainedReplyBytes),
-        token_(replica.connection_token_) {}
+        threads_(replica.threads_),
+        token_(replica.connection_token_) {
+    if (has_socket()) replica.threads_.add_connection();
+  }
+
+  // Adds the sleeps that have begun since start_time to those of this connection.
+  void add_sleeps(TimePoint start_time);
+  // Returns whether one of those has lasted until the last scan.
+  [[nodiscard]] bool check_sleeps();
+  void clear_sleeps() { sleeping_threads_.clear(); }
 
   // Returns true if the transfer may have woken a thread of the replica.
   bool transfer_data();
@@ -76,6 +89,9 @@ class ReplicaConnection : public ClientConnection {
   }
 
  private:
+  const ConnectionThreads& threads_;
+  // They outlast a step, because the next one of a history can start during a sleep.
+  std::set<std::uint64_t> sleeping_threads_;
   std::shared_ptr<bool> token_;
   int drain_count_ = 0;  // Since the last pause of the output.
 };
@@ -88,7 +104,8 @@ inline bool drain_connections(const std::vector<ReplicaConnection*>& connections
 }
 
 struct StepWaits {
-  bool has_polling_delay_elapsed = false;  // At the previous check.
+  bool has_polling_delay_elapsed = false;   // At the previous check.
+  std::optional<TimePoint> sleep_deadline;  // From the first check after the reply.
 };
 
 // Timeouts have a resolution of a millisecond.

@@ -42,6 +42,9 @@ class TargetProcess {
   [[nodiscard]] int get_process_id() const { return launched_.process_id; }
   [[nodiscard]] HANDLE get_handle() const { return to_handle(launched_.process); }
   [[nodiscard]] const std::map<DWORD, TargetThread>& get_threads() const { return threads_; }
+  [[nodiscard]] std::uint64_t get_created_thread_count() const {
+    return next_thread_serial_number_;
+  }
   [[nodiscard]] const std::map<std::uint64_t, LoadedModule>& get_modules() const {
     return modules_;
   }

@@ -106,7 +106,10 @@ void IdleScanner::find_system_calls() {
       const auto offset = module->image->find_export(name);
       if (!offset) return;
       min_wait_times_[module->base + *offset] = min_wait_time;
-      if (name == "NtDelayExecution") sleep_function_ = module->base + *offset;
+      if (name == "NtDelayExecution")
+        function_kinds_[module->base + *offset] = ThreadWaits::Kind::Sleep;
+      if (name == "NtWaitForAlertByThreadId" || name == "NtWaitForKeyedEvent")
+        function_kinds_[module->base + *offset] = ThreadWaits::Kind::Lock;
     };
     for (const char* name : kWaitFunctions) add_function(name, Duration::zero());
     for (const char* name : kIoFunctions) add_function(name, kMinIoWaitTime);
@@ -132,6 +135,15 @@ bool IdleScanner::is_waiting(DWORD thread_id, HANDLE thread, std::uint64_t addre
   return call.is_waiting;
 }
 
+ThreadWaits::Kind IdleScanner::get_wait_kind(DWORD thread_id, std::uint64_t address) const {
+  const auto function = function_kinds_.upper_bound(address - kSystemCallStubBytes);
+  if (function == function_kinds_.end() || function->first > address)
+    return ThreadWaits::Kind::Other;
+  return function->second == ThreadWaits::Kind::Sleep && periodic_threads_.contains(thread_id)
+             ? ThreadWaits::Kind::Other
+             : function->second;
+}
+
 Activity IdleScanner::scan_threads(std::unique_lock<std::mutex>& lock) {
   if (min_wait_times_.empty()) find_system_calls();
   sleeping_threads_.clear();
@@ -142,15 +154,16 @@ Activity IdleScanner::scan_threads(std::unique_lock<std::mutex>& lock) {
     const auto thread = process_.get_threads().find(entry.first);
     return thread == process_.get_threads().end() || thread->second.serial_number != entry.second;
   });
+  waits_ = {.created_thread_count = process_.get_created_thread_count()};
   bool is_running = false;
   for (const auto& [id, thread] : process_.get_threads()) {
     const std::uint64_t address = (*addresses)[id];  // 0 for a new thread.
     if (!is_waiting(id, thread.handle, address)) {
       is_running = true;
-    } else if (address - sleep_function_ < kSystemCallStubBytes &&
-               !periodic_threads_.contains(id)) {
-      sleeping_threads_[id] = thread.serial_number;
+      continue;
     }
+    const ThreadWaits::Kind kind = waits_.kinds[thread.serial_number] = get_wait_kind(id, address);
+    if (kind == ThreadWaits::Kind::Sleep) sleeping_threads_[id] = thread.serial_number;
   }
   if (is_running) return Activity::Running;
   return sleeping_threads_.empty() ? Activity::Blocked : Activity::Sleeping;

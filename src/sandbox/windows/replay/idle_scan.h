@@ -13,6 +13,18 @@ enum class Activity : std::uint8_t {
   Blocked,   // Every thread waits for something other than that.
 };
 
+// What the threads did at a scan that found none running.
+struct ThreadWaits {
+  enum class Kind : std::uint8_t {
+    Sleep,  // As in Activity::Sleeping.
+    Lock,   // A critical section, an SRW lock or a condition variable.
+    Other,
+  };
+
+  std::map<std::uint64_t, Kind> kinds;  // By serial_number.
+  std::uint64_t created_thread_count = 0;
+};
+
 // Finds the instants at which no thread of a process runs: each is inside a system call that waits,
 // and the scheduler has not made it ready. A call that need not wait must also have lasted.
 class IdleScanner {
@@ -23,6 +35,7 @@ class IdleScanner {
   [[nodiscard]] Activity scan_threads(std::unique_lock<std::mutex>& lock);
   // The threads that slept at the last scan are periodic jobs from now on.
   void ignore_current_sleeps() { periodic_threads_.merge(sleeping_threads_); }
+  [[nodiscard]] const ThreadWaits& get_thread_waits() const { return waits_; }
 
  private:
   struct PendingCall {
@@ -33,12 +46,14 @@ class IdleScanner {
   };
 
   void find_system_calls();
+  [[nodiscard]] ThreadWaits::Kind get_wait_kind(DWORD thread_id, std::uint64_t address) const;
   [[nodiscard]] bool is_waiting(DWORD thread_id, HANDLE thread, std::uint64_t address);
 
   const TargetProcess& process_;
-  std::map<std::uint64_t, Duration> min_wait_times_;  // By the address of a function.
-  std::map<DWORD, PendingCall> pending_calls_;        // By thread.
-  std::uint64_t sleep_function_ = 0;
+  std::map<std::uint64_t, Duration> min_wait_times_;           // By the address of a function.
+  std::map<DWORD, PendingCall> pending_calls_;                 // By thread.
+  std::map<std::uint64_t, ThreadWaits::Kind> function_kinds_;  // By address, except Kind::Other.
+  ThreadWaits waits_;
   // These two map the ID of a thread to its serial_number.
   std::map<DWORD, std::uint64_t> sleeping_threads_;
   std::map<DWORD, std::uint64_t> periodic_threads_;

@@ -115,7 +115,7 @@ ReplicaEvents Replica::take_events() {
 
 Activity Replica::scan_threads() {
   const Activity activity = scan_activity();
-  if (activity != Activity::Blocked) return activity;
+  if (activity == Activity::Running) return activity;
   const auto lock = lock_state();
   return !events_.outcome && program_skipper_.write_pending_output() ? Activity::Running : activity;
 }
