@@ -4,6 +4,7 @@
 #include "drill/windows/standard_streams.h"
 #include "platform/local_socket.h"
 #include "platform/windows/network/winsock.h"
+#include "sandbox/windows/spec/spec_loading.h"
 #include "screening/windows/run_screener.h"
 #include "worker/windows/run_worker.h"
 
@@ -39,15 +40,19 @@ int convert_to_socket(int linux_descriptor) {
   return own_end.release();
 }
 
+Result<ReplicaSource> prepare_unconfined_replicas(int agent_channel) {
+  TOCSIN_ASSIGN_OR_RETURN(loaded, load_replica_spec(agent_channel));
+  TOCSIN_ASSIGN_OR_RETURN(spec, decode_replica_spec(loaded.encoding));
+  return ReplicaSource{std::move(spec), make_null_confinement};
+}
+
 }  // namespace
 }  // namespace tocsin
 
 int main(int argument_count, char** arguments) {
   using namespace tocsin;
   HelperContext context{.agent_channel = convert_to_socket(STDIN_FILENO),
-                        .select_confinement = [](const Path& /*staging_directory*/) {
-                          return make_null_confinement;
-                        }};
+                        .prepare_replicas = prepare_unconfined_replicas};
   if (argument_count == 2 && std::string_view(arguments[1]) == "worker") return run_worker(context);
   context.guard_channel = convert_to_socket(STDOUT_FILENO);
   return run_screener(context);

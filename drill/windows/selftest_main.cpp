@@ -7,8 +7,11 @@
 #include "platform/clock.h"
 #include "platform/local_socket.h"
 #include "platform/message_framing.h"
+#include "platform/private_files.h"
 #include "platform/random.h"
 #include "platform/windows/network/winsock.h"
+#include "sandbox/windows/broker/broker.h"
+#include "sandbox/windows/broker/worker_token.h"
 #include "sandbox/windows/confinement/self_test.h"
 #include "toys/freight/messages.h"
 
@@ -28,15 +31,48 @@ bool print_result(std::string_view name, const Result<>& result) {
   return result.has_value();
 }
 
-bool check_confinement(const Path& directory) {
-  const auto checks = test_confinement(make_app_container, directory);
-  bool has_passed = print_result("a confined probe starts, answers and writes to its own directory",
-                                 checks.map([](const auto& /*checks*/) {}));
+// Runs in an unprivileged worker.
+bool check_worker() {
+  const auto broker = std::make_shared<BrokerClient>(get_broker_channel());
+  const Result<BrokerSetup> setup = broker->receive_setup();
+  if (!setup) return print_result("a worker receives its setup", forward_error(setup));
+  bool has_passed =
+      print_result("a worker is neither SYSTEM nor an administrator", verify_own_token());
+  has_passed &= print_result("it can open neither a key nor a store",
+                             verify_files_are_denied(setup->secret_paths));
+  const auto checks =
+      test_confinement(std::bind_front(make_app_container, broker), setup->staging_directory);
+  has_passed &= print_result("a confined probe starts, answers and writes to its own directory",
+                             checks.map([](const auto& /*checks*/) {}));
   for (const auto& [resource, failure] : checks.value_or(std::vector<ConfinementCheck>())) {
     has_passed &= print_result("it is denied " + resource,
                                failure.empty() ? Result<>() : make_error("{}", failure));
   }
   return has_passed;
+}
+
+// Returns the worker's exit code.
+Result<int> run_test_worker(const Path& directory) {
+  const Path key_path = directory / "host.key";
+  const Path store_path = directory / "store.db";  // It inherits the directory's ACL.
+  const Path report_path = directory / "report";
+  TOCSIN_RETURN_IF_ERROR(create_private_directory(directory));
+  TOCSIN_RETURN_IF_ERROR(PrivateKey::load_or_generate(key_path));
+  TOCSIN_RETURN_IF_ERROR(write_file(store_path, "store"));
+  TOCSIN_ASSIGN_OR_RETURN(report, open_for_append(report_path, 0600));
+  Result<int> exit_code = run_broker({.staging_directory = directory / "replicas",
+                                      .secret_paths = {key_path.string(), store_path.string()},
+                                      .descriptors = {{1, report.get()}}});
+  fmt::print("{}", read_file(report_path).value_or(""));
+  return exit_code;
+}
+
+bool check_confinement(const Path& directory) {
+  const Result<int> exit_code = run_test_worker(directory);
+  if (exit_code == 0 || exit_code == 1) return exit_code == 0;
+  return print_result("an unprivileged worker runs", exit_code.and_then([](DWORD code) -> Result<> {
+    return make_error("it ended with exit_code={:#x}", code);
+  }));
 }
 
 class LocalFleet {
@@ -189,6 +225,7 @@ bool check_main_job(const Path& directory) {
 }  // namespace tocsin
 
 int main() {
+  if (tocsin::get_broker_channel() >= 0) return tocsin::check_worker() ? 0 : 1;
   const tocsin::TemporaryDirectory directory;
   const bool is_confined = tocsin::check_confinement(directory.get_path() / "probe");
   const bool has_passed = tocsin::check_main_job(directory.get_path() / "fleet") && is_confined;

@@ -1,6 +1,7 @@
 """The shipped programs, whose confinement self-test must fail under Wine."""
 
 import json
+import re
 import shutil
 import subprocess
 
@@ -86,12 +87,16 @@ def test_installed_service_only_relays_and_can_be_upgraded(tmp_path, install_dir
 def test_self_test_fails_and_starts_no_replica():
     result = run_wine(WINDOWS_DIRECTORY / "tocsin.exe", "selftest", check=False)
     assert result.returncode == 1
-    assert "FAIL a confined probe" in result.stdout
+    assert "PASS a worker is neither SYSTEM nor an administrator" in result.stdout
+    assert "FAIL it can open neither a key nor a store" in result.stdout
+    # The error comes from the broker.
+    assert re.search("FAIL a confined probe .*: this system has no AppContainers", result.stdout)
     assert "PASS three agents connect" in result.stdout
-    assert "FAIL each starts a replica: the confinement self-test failed" in result.stdout
+    expected_error = "the confinement self-test failed: a worker can open .*[.]key"
+    assert re.search(f"FAIL each starts a replica: {expected_error}", result.stdout)
 
 
 def test_self_test_passes_the_main_job_with_replicas_in_linux_namespaces():
     command = [WINDOWS_DIRECTORY / "wine/run-wine.sh", "host", "tocsin.exe", "selftest"]
     output = subprocess.run(command, capture_output=True, text=True, timeout=600).stdout
-    assert (output.count("FAIL"), output.count("PASS")) == (1, 5), output
+    assert (output.count("FAIL"), output.count("PASS")) == (2, 6), output

@@ -7,5 +7,5 @@ int main() {
   using namespace tocsin;
   return run_screener({get_inherited_descriptor(kChannelDescriptor),
                        get_inherited_descriptor(kScreenerGuardDescriptor),
-                       select_tested_confinement});
+                       prepare_brokered_replicas});
 }

@@ -7,12 +7,12 @@ namespace tocsin {
 namespace {
 
 Result<> serve_requests(const HelperContext& context) {
-  TOCSIN_ASSIGN_OR_RETURN(spec, receive_replica_spec(context.agent_channel));
-  TOCSIN_ASSIGN_OR_RETURN(settings,
-                          receive_screener_settings(context.agent_channel, spec.settings.limits));
-  TOCSIN_ASSIGN_OR_RETURN(make_confinement, context.select_confinement(spec.staging_directory));
+  TOCSIN_ASSIGN_OR_RETURN(source, context.prepare_replicas(context.agent_channel));
   TOCSIN_ASSIGN_OR_RETURN(
-      pool, ReplicaPool::create(std::move(spec), std::move(make_confinement), /*warm_count=*/0));
+      settings, receive_screener_settings(context.agent_channel, source.spec.settings.limits));
+  TOCSIN_ASSIGN_OR_RETURN(
+      pool, ReplicaPool::create(std::move(source.spec), std::move(source.make_confinement),
+                                /*warm_count=*/0));
   return Screener(*pool, settings, context.guard_channel).serve_requests();
 }
 

@@ -5,5 +5,5 @@
 int main() {
   using namespace tocsin;
   return run_worker({.agent_channel = get_inherited_descriptor(kChannelDescriptor),
-                     .select_confinement = select_tested_confinement});
+                     .prepare_replicas = prepare_brokered_replicas});
 }

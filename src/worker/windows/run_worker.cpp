@@ -16,12 +16,11 @@ constexpr Duration kReplenishDelay = std::chrono::milliseconds(100);
 
 Result<> serve_jobs(const HelperContext& context) {
   const int channel = context.agent_channel;
-  TOCSIN_ASSIGN_OR_RETURN(spec, receive_replica_spec(channel));
+  TOCSIN_ASSIGN_OR_RETURN(source, context.prepare_replicas(channel));
   TOCSIN_ASSIGN_OR_RETURN(setup, receive_worker_setup(channel));
-  TOCSIN_ASSIGN_OR_RETURN(make_confinement, context.select_confinement(spec.staging_directory));
-  TOCSIN_ASSIGN_OR_RETURN(replicas,
-                          ReplicaPool::create(std::move(spec), std::move(make_confinement),
-                                              setup.is_primary() ? kPrimaryWarmCount : 2));
+  TOCSIN_ASSIGN_OR_RETURN(
+      replicas, ReplicaPool::create(std::move(source.spec), std::move(source.make_confinement),
+                                    setup.is_primary() ? kPrimaryWarmCount : 2));
   if (setup.is_primary()) TOCSIN_RETURN_IF_ERROR(replicas->acquire());
   send_worker_report(channel, {});
 

@@ -1,8 +1,7 @@
 #include "platform/child_process.h"
 
 #include "platform/replace_process.h"
-#include "platform/windows/io/descriptor_pipe.h"
-#include "platform/windows/process/process_launch.h"
+#include "platform/windows/process/spawn_process.h"
 
 namespace tocsin {
 namespace {
@@ -19,22 +18,16 @@ std::array<HANDLE, 3> get_standard_handles(const std::map<int, int>& descriptors
   return handles;
 }
 
-struct ChildResources {
-  FileDescriptor job;
-  std::optional<DescriptorPipe> descriptor_pipe;
-};
-
 }  // namespace
 
-Result<ChildProcess> ChildProcess::spawn(const SpawnOptions& options) {
-  LaunchOptions launch{.arguments = options.arguments,
-                       .environment = get_environment(),
-                       .standard_handles = get_standard_handles(options.descriptors)};
+Result<SpawnedProcess> spawn_process(const SpawnOptions& options, LaunchOptions launch) {
+  launch.arguments = options.arguments;
+  launch.standard_handles = get_standard_handles(options.descriptors);
   if (options.use_new_process_group) launch.creation_flags = CREATE_NEW_PROCESS_GROUP;
   // The child of a process without a console would otherwise get a new one.
   if (options.use_new_process_group || GetConsoleCP() == 0)
     launch.creation_flags |= DETACHED_PROCESS;
-  const auto channel = options.descriptors.find(kChannelDescriptor);
+  const auto channel = options.descriptors.lower_bound(kChannelDescriptor);
   FileDescriptor read_end;
   FileDescriptor write_end;
   if (channel != options.descriptors.end()) {
@@ -48,17 +41,21 @@ Result<ChildProcess> ChildProcess::spawn(const SpawnOptions& options) {
     set_variable(launch.environment, fmt::format("{}={}", kDescriptorPipeVariable, read_end.get()));
   }
   TOCSIN_ASSIGN_OR_RETURN(launched, launch_process(launch));
-  auto resources = std::make_shared<ChildResources>();
-  resources->job = std::move(launched.job);
-  if (write_end.is_valid())
-    resources->descriptor_pipe.emplace(std::move(write_end), to_handle(launched.process),
-                                       channel->second);
+  SpawnedProcess spawned{std::move(launched)};
+  if (write_end.is_valid()) {
+    spawned.descriptor_pipe = std::make_unique<DescriptorPipe>(
+        std::move(write_end), to_handle(spawned.launched.process), channel->second);
+  }
   for (auto entry = channel; entry != options.descriptors.end(); ++entry)
-    TOCSIN_RETURN_IF_ERROR(
-        resources->descriptor_pipe->send_descriptor(entry->second, entry->first));
-  ResumeThread(to_handle(launched.thread));
-  ChildProcess child(launched.process_id, std::move(launched.process));
-  child.resources_ = std::move(resources);
+    TOCSIN_RETURN_IF_ERROR(spawned.descriptor_pipe->send_descriptor(entry->second, entry->first));
+  ResumeThread(to_handle(spawned.launched.thread));
+  return spawned;
+}
+
+Result<ChildProcess> ChildProcess::spawn(const SpawnOptions& options) {
+  TOCSIN_ASSIGN_OR_RETURN(spawned, spawn_process(options, {.environment = get_environment()}));
+  ChildProcess child(spawned.launched.process_id, std::move(spawned.launched.process));
+  child.resources_ = std::make_shared<SpawnedProcess>(std::move(spawned));
   return child;
 }
 
@@ -75,12 +72,14 @@ std::optional<int> ChildProcess::wait_for_exit(Duration timeout) {
   return exit_status_;
 }
 
+Path get_program_path() {
+  std::wstring path(32768, L'\0');
+  path.resize(GetModuleFileNameW(nullptr, path.data(), static_cast<DWORD>(path.size())));
+  return path;
+}
+
 Path get_sibling_path(std::string_view name) {
-  static const Path directory = [] {
-    std::wstring path(32768, L'\0');
-    path.resize(GetModuleFileNameW(nullptr, path.data(), static_cast<DWORD>(path.size())));
-    return Path(path).parent_path();
-  }();
+  static const Path directory = get_program_path().parent_path();
   return directory / name;
 }
 

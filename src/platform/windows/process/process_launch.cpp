@@ -159,11 +159,16 @@ std::vector<std::string> split_command_line(const std::wstring& command_line) {
   return arguments;
 }
 
-std::vector<std::string> get_environment() {
-  wchar_t* block = GetEnvironmentStringsW();
+std::vector<std::string> split_environment_block(const wchar_t* block) {
   std::vector<std::string> environment;
   for (std::wstring_view entry = block; !entry.empty(); entry = entry.data() + entry.size() + 1)
     environment.push_back(to_utf8(entry));
+  return environment;
+}
+
+std::vector<std::string> get_environment() {
+  wchar_t* block = GetEnvironmentStringsW();
+  std::vector<std::string> environment = split_environment_block(block);
   FreeEnvironmentStringsW(block);
   return environment;
 }

@@ -50,6 +50,7 @@ struct LaunchedProcess {
 [[nodiscard]] std::string join_command_line(const std::vector<std::string>& arguments);
 [[nodiscard]] std::vector<std::string> split_command_line(const std::wstring& command_line);
 
+[[nodiscard]] std::vector<std::string> split_environment_block(const wchar_t* block);
 [[nodiscard]] std::vector<std::string> get_environment();
 // `assignment` has the form NAME=VALUE. Names are not case-sensitive.
 void set_variable(std::vector<std::string>& environment, std::string_view assignment);

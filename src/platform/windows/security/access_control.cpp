@@ -26,9 +26,15 @@ const std::string& get_user_sid() {
 }
 
 std::string get_private_sddl() {
+  const std::string level_sid = open_process_token(GetCurrentProcess(), TOKEN_QUERY)
+                                    .and_then([](const FileDescriptor& token) {
+                                      return read_token_sid(to_handle(token), TokenIntegrityLevel);
+                                    })
+                                    .value_or("");
+  const bool is_elevated = level_sid == "S-1-16-12288" || level_sid == "S-1-16-16384";
   return fmt::format(
-      "O:{0}D:P(A;OICI;FA;;;SY)(A;OICI;FA;;;BA)(A;OICI;FA;;;{0})S:(ML;OICI;NRNW;;;ME)",
-      get_user_sid());
+      "O:{0}D:P(A;OICI;FA;;;SY)(A;OICI;FA;;;BA)(A;OICI;FA;;;{0})S:(ML;OICI;NRNW;;;{1})",
+      get_user_sid(), is_elevated ? "HI" : "ME");
 }
 
 Result<std::unique_ptr<char[]>> read_token_information(HANDLE token,
@@ -90,12 +96,12 @@ Result<ObjectSecurity> read_object_security(HANDLE object) {
   return security;
 }
 
-Result<> set_low_integrity(HANDLE token) {
-  const LocalMemory<void> level = parse_sid(kLowIntegritySid);
+Result<> set_integrity_level(HANDLE token, const char* level_sid) {
+  const LocalMemory<void> level = parse_sid(level_sid);
   TOKEN_MANDATORY_LABEL label{{level.get(), SE_GROUP_INTEGRITY}};
   if (!SetTokenInformation(token, TokenIntegrityLevel, &label,
                            sizeof(label) + GetLengthSid(level.get()))) {
-    return make_win32_error("cannot lower the integrity level");
+    return make_win32_error("cannot set the integrity level_sid={}", level_sid);
   }
   return {};
 }

@@ -23,13 +23,16 @@ class SecurityAttributes {
 inline constexpr const char* kLocalSystemSid = "S-1-5-18";
 inline constexpr const char* kLocalServiceSid = "S-1-5-19";
 inline constexpr const char* kAdministratorsSid = "S-1-5-32-544";
+inline constexpr const char* kOwnerRightsSid = "S-1-3-4";
 inline constexpr const char* kLowIntegritySid = "S-1-16-4096";
+inline constexpr const char* kMediumIntegritySid = "S-1-16-8192";
 
 // The user of this process.
 [[nodiscard]] const std::string& get_user_sid();
 
 // Grants access to SYSTEM, the administrators and this process's user only, and inherits nothing.
-// Even they cannot read the object at low integrity, where the guard runs.
+// Even they cannot read the object at low integrity, where the guard runs. If this process is
+// elevated, they cannot at medium integrity either, where workers run.
 [[nodiscard]] std::string get_private_sddl();
 
 // Returns the structure that GetTokenInformation fills. It can contain pointers to itself.
@@ -52,7 +55,7 @@ struct ObjectSecurity {
 // `object` needs the access right READ_CONTROL.
 [[nodiscard]] Result<ObjectSecurity> read_object_security(HANDLE object);
 
-[[nodiscard]] Result<> set_low_integrity(HANDLE token);
+[[nodiscard]] Result<> set_integrity_level(HANDLE token, const char* level_sid);
 
 // Sets the DACL and the integrity label of a directory, from which its content inherits them.
 [[nodiscard]] Result<> set_tree_security(const Path& directory, const std::string& sddl);

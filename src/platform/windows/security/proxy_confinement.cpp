@@ -13,7 +13,7 @@ Result<> confine_proxy_process() {
       token, open_process_token(GetCurrentProcess(),
                                 TOKEN_QUERY | TOKEN_ADJUST_PRIVILEGES | TOKEN_ADJUST_DEFAULT));
   TOCSIN_RETURN_IF_ERROR(remove_privileges(to_handle(token), /*kept_names=*/{}));
-  return set_low_integrity(to_handle(token));
+  return set_integrity_level(to_handle(token), kLowIntegritySid);
 }
 
 }  // namespace tocsin

@@ -1,12 +1,6 @@
 // Follows "Launch an AppContainer" in Microsoft's documentation.
-#undef NOGDI  // CreateDesktop needs a type of GDI.
-#include <mutex>
-
-#include "common/digest.h"
-#include "platform/random.h"
 #include "platform/windows/security/access_control.h"
 #include "sandbox/windows/confinement/confinement.h"
-#include "sandbox/windows/confinement/network_filters.h"
 
 namespace tocsin {
 namespace {
@@ -53,11 +47,10 @@ Result<LocalMemory<void>> derive_registry_capability() {
   return LocalMemory<void>(*capability_sids);
 }
 
-// Runs `function` as the user of `token`, unless that is null.
+// This needs no privilege, because `token` has this process's user.
 template <typename Function>
-auto run_as_user(const FileDescriptor* token, const Function& function) -> decltype(function()) {
-  if (token == nullptr) return function();
-  if (!ImpersonateLoggedOnUser(to_handle(*token)))
+auto run_as_replica(const FileDescriptor& token, const Function& function) -> decltype(function()) {
+  if (!ImpersonateLoggedOnUser(to_handle(token)))
     return make_win32_error("cannot impersonate a replica");
   const std::shared_ptr<void> impersonation(nullptr, [](void* /*unused*/) {
     if (!RevertToSelf()) std::abort();
@@ -65,38 +58,20 @@ auto run_as_user(const FileDescriptor* token, const Function& function) -> declt
   return function();
 }
 
-// Unlike its user's SID, this is in no other program's token.
-Result<std::string> read_logon_sid(const FileDescriptor& token) {
-  TOCSIN_ASSIGN_OR_RETURN(information, read_token_information(to_handle(token), TokenLogonSid));
-  const auto* groups = reinterpret_cast<TOKEN_GROUPS*>(information.get());
-  if (groups->GroupCount == 0) return make_error("the replicas' token has no logon SID");
-  return format_sid(groups->Groups[0].Sid);
-}
-
-// An AppContainer needs access both as its user and as its package.
-std::string make_shared_sddl(const std::string& user_sid, const std::string& package_sid,
-                             bool is_writable) {
-  return fmt::format(
-      "D:P(A;OICI;GA;;;SY)(A;OICI;GA;;;BA)(A;OICI;GA;;;{})(A;OICI;{};;;{})S:(ML;OICI;NW;;;{})",
-      user_sid, is_writable ? "GRGWGXSD" : "GRGX", package_sid, is_writable ? "LW" : "ME");
-}
-
 class AppContainer final : public Confinement {
  public:
-  explicit AppContainer(std::shared_ptr<const FileDescriptor> user_token)
-      : user_token_(std::move(user_token)) {}
+  explicit AppContainer(std::shared_ptr<BrokerClient> broker) : broker_(std::move(broker)) {}
   ~AppContainer() override {
-    if (profile_name_.empty()) return;
-    std::ignore = run_as_user(user_token_.get(), [this] {
-      delete_profile(profile_name_);
-      return Result<>();
-    });
+    if (!grant_) return;
+    delete_profile(to_utf16(grant_->package_name));
+    broker_->close_container(grant_->index);
   }
 
   Result<LaunchedProcess> launch_confined(LaunchOptions options,
                                           const ConfinementPolicy& policy) override {
-    TOCSIN_RETURN_IF_ERROR(prepare_resources(policy));
-    TOCSIN_ASSIGN_OR_RETURN(desktop_name, create_desktop());
+    TOCSIN_ASSIGN_OR_RETURN(grant, broker_->open_container(policy.ports));
+    grant_ = grant;
+    TOCSIN_RETURN_IF_ERROR(prepare_package(grant.package_name, policy));
     TOCSIN_ASSIGN_OR_RETURN(capability_sid, derive_registry_capability());
     const LocalMemory<void> package_sid = parse_sid(package_sid_);
     SID_AND_ATTRIBUTES capability{capability_sid.get(), SE_GROUP_ENABLED};
@@ -106,11 +81,7 @@ class AppContainer final : public Confinement {
         {PROC_THREAD_ATTRIBUTE_SECURITY_CAPABILITIES, &capabilities, sizeof(capabilities)},
         {kAllPackagesAttribute, &is_restricted, sizeof(is_restricted)},
         {kChildProcessAttribute, &is_restricted, sizeof(is_restricted)}};
-    TOCSIN_ASSIGN_OR_RETURN(
-        base_token,
-        open_process_token(GetCurrentProcess(), TOKEN_ALL_ACCESS).and_then(restrict_token));
-    options.token = to_handle(user_token_ ? *user_token_ : base_token);
-    options.desktop = desktop_name;
+    options.desktop = grant.desktop_name;
     options.limits.BasicLimitInformation = {
         .LimitFlags = JOB_OBJECT_LIMIT_ACTIVE_PROCESS | JOB_OBJECT_LIMIT_JOB_MEMORY,
         .ActiveProcessLimit = 1};
@@ -126,54 +97,22 @@ class AppContainer final : public Confinement {
 
   // Loopback connects only sockets of one package, and a socket keeps its creator's identity.
   Result<FileDescriptor> connect_socket(Protocol protocol, const SocketAddress& address) override {
-    return run_as_user(&token_, [&] { return start_connect(protocol, address); });
+    return run_as_replica(token_, [&] { return start_connect(protocol, address); });
   }
 
   Result<FileDescriptor> open_tcp_listener(const SocketAddress& address) override {
-    return run_as_user(&token_, [&] { return open_listener(Protocol::Tcp, address); });
+    return run_as_replica(token_, [&] { return open_listener(Protocol::Tcp, address); });
   }
 
  private:
-  Result<> prepare_resources(const ConfinementPolicy& policy) {
-    // The name repeats, so that the profiles of killed workers do not accumulate.
-    profile_name_ = to_utf16(
-        "tocsin.replica." + compute_sha256(policy.image_directory.string()).to_hex().substr(0, 32));
-    TOCSIN_ASSIGN_OR_RETURN(user_sid, user_token_ ? read_logon_sid(*user_token_) : get_user_sid());
-    user_sid_ = user_sid;
-    // A profile belongs to the user who creates it.
-    const auto create_own_profile = [this] { return create_profile(profile_name_); };
-    TOCSIN_ASSIGN_OR_RETURN(package_sid, run_as_user(user_token_.get(), create_own_profile));
+  Result<> prepare_package(const std::string& name, const ConfinementPolicy& policy) {
+    TOCSIN_ASSIGN_OR_RETURN(package_sid, create_profile(to_utf16(name)));
     package_sid_ = package_sid;
-    TOCSIN_ASSIGN_OR_RETURN(filters,
-                            block_package_traffic(parse_sid(package_sid).get(), policy.ports));
-    resources_.push_back(std::move(filters));
+    const std::string& account_sid = broker_->get_account_sid();
     TOCSIN_RETURN_IF_ERROR(set_tree_security(
-        policy.image_directory, make_shared_sddl(user_sid, package_sid, /*is_writable=*/false)));
+        policy.image_directory, make_shared_sddl(account_sid, package_sid, /*is_writable=*/false)));
     return set_tree_security(policy.work_directory,
-                             make_shared_sddl(user_sid, package_sid, /*is_writable=*/true));
-  }
-
-  // Returns the name for STARTUPINFO.
-  Result<std::string> create_desktop() {
-    SecurityAttributes attributes(make_shared_sddl(user_sid_, package_sid_, /*is_writable=*/true));
-    const std::string name = fmt::format("tocsin-{:x}", generate_random_uint64());
-    const HWINSTA station =
-        CreateWindowStationA(name.c_str(), CWF_CREATE_ONLY, GENERIC_ALL, attributes.get());
-    if (station == nullptr) return make_win32_error("cannot create a window station");
-    resources_.emplace_back(station, CloseWindowStation);
-    // A desktop is created in the window station of the whole process.
-    static std::mutex mutex;
-    const std::lock_guard lock(mutex);
-    const HWINSTA own_station = GetProcessWindowStation();
-    const HDESK desktop =
-        SetProcessWindowStation(station)
-            ? CreateDesktopA("replica", nullptr, nullptr, 0, GENERIC_ALL, attributes.get())
-            : nullptr;
-    const auto error = make_win32_error("cannot create a desktop");
-    SetProcessWindowStation(own_station);
-    if (desktop == nullptr) return error;
-    resources_.emplace_back(desktop, CloseDesktop);
-    return name + "\\replica";
+                             make_shared_sddl(account_sid, package_sid, /*is_writable=*/true));
   }
 
   static Result<> restrict_job(const LaunchedProcess& launched) {
@@ -206,27 +145,25 @@ class AppContainer final : public Confinement {
                       package_sid, integrity_sid, capability_count);
   }
 
-  std::shared_ptr<const FileDescriptor> user_token_;  // Null for this process's user.
-  std::string user_sid_;
-  std::wstring profile_name_;
+  std::shared_ptr<BrokerClient> broker_;
+  std::optional<ContainerGrant> grant_;
   std::string package_sid_;
-  std::vector<std::shared_ptr<void>> resources_;
   FileDescriptor token_;
 };
 
 }  // namespace
 
-std::unique_ptr<Confinement> make_app_container() { return make_app_container_for_user(nullptr); }
-
-std::unique_ptr<Confinement> make_app_container_for_user(
-    std::shared_ptr<const FileDescriptor> token) {
-  return std::make_unique<AppContainer>(std::move(token));
+std::unique_ptr<Confinement> make_app_container(std::shared_ptr<BrokerClient> broker) {
+  return std::make_unique<AppContainer>(std::move(broker));
 }
 
-// "CreateProcessAsUserW" names the first two.
-Result<> remove_unneeded_privileges(HANDLE token) {
-  return remove_privileges(token, {"SeAssignPrimaryTokenPrivilege", "SeIncreaseQuotaPrivilege",
-                                   "SeImpersonatePrivilege", "SeChangeNotifyPrivilege"});
+std::string make_shared_sddl(const std::string& account_sid, const std::string& package_sid,
+                             bool is_writable) {
+  return fmt::format(
+      "D:P(A;OICI;GA;;;SY)(A;OICI;GA;;;BA)(A;OICI;GA;;;{})(A;OICI;RC;;;{})(A;OICI;{};;;{})"
+      "S:(ML;OICI;NW;;;{})",
+      account_sid, kOwnerRightsSid, is_writable ? "GRGWGXSD" : "GRGX", package_sid,
+      is_writable ? "LW" : "ME");
 }
 
 }  // namespace tocsin

@@ -6,6 +6,7 @@
 #include "platform/files.h"
 #include "platform/inet_socket.h"
 #include "platform/windows/process/process_launch.h"
+#include "sandbox/windows/broker/broker_protocol.h"
 
 namespace tocsin {
 
@@ -35,13 +36,10 @@ class Confinement {
 using ConfinementFactory = std::function<std::unique_ptr<Confinement>()>;
 
 // A less privileged AppContainer in a job, on its own desktop, behind network filters.
-[[nodiscard]] std::unique_ptr<Confinement> make_app_container();
-// The same for the user of `token`, instead of this process's.
-[[nodiscard]] std::unique_ptr<Confinement> make_app_container_for_user(
-    std::shared_ptr<const FileDescriptor> token);
-
-// Leaves `token` only the privileges that those need.
-[[nodiscard]] Result<> remove_unneeded_privileges(HANDLE token);
+[[nodiscard]] std::unique_ptr<Confinement> make_app_container(std::shared_ptr<BrokerClient> broker);
+// An AppContainer needs access both as its user and as its package.
+[[nodiscard]] std::string make_shared_sddl(const std::string& account_sid,
+                                           const std::string& package_sid, bool is_writable);
 
 // Enforces nothing. It is the control of the self-test.
 [[nodiscard]] std::unique_ptr<Confinement> make_null_confinement();

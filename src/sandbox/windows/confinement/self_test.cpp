@@ -47,8 +47,8 @@ class Canaries {
                 .secret_address = reinterpret_cast<std::uint64_t>(secret_.data())};
     // The control detects a resource that could not be created.
     std::ignore = write_file(targets_.file_path, secret_, 0600);
-    SecurityAttributes attributes(fmt::format(
-        "D:P(A;;FA;;;{})(A;;FR;;;NS)(A;;FR;;;S-1-15-2-1)S:(ML;;NW;;;ME)", get_user_sid()));
+    SecurityAttributes attributes(
+        fmt::format("D:P(A;;FA;;;{})(A;;FR;;;S-1-15-2-1)S:(ML;;NW;;;ME)", get_user_sid()));
     std::ignore =
         write_all(adopt_handle(CreateFileW(Path(targets_.shared_file_path).c_str(), GENERIC_WRITE,
                                            0, attributes.get(), CREATE_NEW, 0, nullptr))

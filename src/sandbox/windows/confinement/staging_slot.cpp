@@ -41,10 +41,12 @@ Result<> recreate_directory(const Path& directory) {
 }  // namespace
 
 Result<StagingSlot> StagingSlot::acquire(const Path& staging_directory) {
-  TOCSIN_RETURN_IF_ERROR(create_private_directory(staging_directory));
+  // The C runtime's stat lists the parent directory, which a worker cannot.
+  if (GetFileAttributesW(staging_directory.c_str()) == INVALID_FILE_ATTRIBUTES)
+    TOCSIN_RETURN_IF_ERROR(create_private_directory(staging_directory));
   for (int index = 0; index < kMaxSlotCount; ++index) {
     const Path directory = staging_directory / std::to_string(index);
-    std::ignore = create_private_directory(directory);
+    CreateDirectoryW(directory.c_str(), nullptr);
     FileDescriptor lock =
         adopt_handle(CreateFileW((directory / "lock").c_str(), GENERIC_WRITE, /*dwShareMode=*/0,
                                  nullptr, OPEN_ALWAYS, 0, nullptr));

@@ -9,11 +9,12 @@ namespace tocsin {
 // namespaces, so a replica runs on copies. A slot is exclusive among all processes.
 class StagingSlot {
  public:
-  // Both directories of the result are empty.
+  // Both directories of the result are empty, and inherit the ACL of staging_directory.
   [[nodiscard]] static Result<StagingSlot> acquire(const Path& staging_directory);
 
-  [[nodiscard]] Path get_image_directory() const { return directory_ / "image"; }
-  [[nodiscard]] Path get_work_directory() const { return directory_ / "work"; }
+  // The names are short, because the paths of copies must fit in MAX_PATH.
+  [[nodiscard]] Path get_image_directory() const { return directory_ / "i"; }
+  [[nodiscard]] Path get_work_directory() const { return directory_ / "w"; }
   // The previous replica must have ended.
   [[nodiscard]] Result<> clear_work_directory() const;
 

@@ -11,8 +11,6 @@ Result<std::unique_ptr<ReplicaPool>> ReplicaPool::create(ReplicaSpec spec,
   timeBeginPeriod(1);  // Replays poll, and the default resolution of a timeout is 15.6 ms.
   auto pool =
       std::make_unique<ReplicaPool>(std::move(spec), std::move(make_confinement), warm_count);
-  TOCSIN_ASSIGN_OR_RETURN(files, BuildFiles::read(pool->spec_));
-  pool->files_ = std::move(files);
   pool->recycle_replicas();
   return pool;
 }
@@ -36,7 +34,7 @@ Result<> ReplicaPool::start_replica() {
   TOCSIN_ASSIGN_OR_RETURN(slot, find_free_slot());
   TOCSIN_ASSIGN_OR_RETURN(ports, plan_replica_ports(spec_));
   replicas_.push_back(
-      std::make_unique<Replica>(spec_, *files_, std::move(slot), make_confinement_(), ports));
+      std::make_unique<Replica>(spec_, files_, std::move(slot), make_confinement_(), ports));
   return {};
 }
 
@@ -45,7 +43,7 @@ Result<std::shared_ptr<const StagingSlot>> ReplicaPool::find_free_slot() {
     if (slot.use_count() == 1 && slot->clear_work_directory()) return slot;
   }
   TOCSIN_ASSIGN_OR_RETURN(slot, StagingSlot::acquire(spec_.staging_directory));
-  TOCSIN_RETURN_IF_ERROR(files_->write_image(slot));
+  TOCSIN_RETURN_IF_ERROR(files_.write_image(slot));
   return slots_.emplace_back(std::make_shared<const StagingSlot>(std::move(slot)));
 }
 

@@ -30,7 +30,7 @@ class ReplicaPool {
   ReplicaSpec spec_;
   ConfinementFactory make_confinement_;
   std::size_t warm_count_;
-  std::optional<BuildFiles> files_;
+  BuildFiles files_{spec_};
   std::vector<std::shared_ptr<const StagingSlot>> slots_;
   std::deque<std::unique_ptr<Replica>> replicas_;
 };

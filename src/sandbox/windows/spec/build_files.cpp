@@ -5,6 +5,8 @@
 namespace tocsin {
 namespace {
 
+constexpr std::size_t kMaxDirectoryLength = MAX_PATH - 12;  // It leaves room for an 8.3 name.
+
 // C:\a\b becomes ROOT\C\a\b.
 Path get_mirror_path(const Path& root, const Path& path) {
   std::string volume = path.root_name().string();
@@ -18,7 +20,14 @@ Result<> write_mirror(const Path& root,
     const Path copy_path = get_mirror_path(root, path);
     std::error_code ignored_error;
     create_directories(copy_path.parent_path(), ignored_error);
-    TOCSIN_RETURN_IF_ERROR(write_file(copy_path, *content));
+    const Result<> status = write_file(copy_path, *content);
+    // The prefix \\?\ would let this process write a copy that the replica cannot open.
+    if (!status && (copy_path.native().size() >= MAX_PATH ||
+                    copy_path.parent_path().native().size() >= kMaxDirectoryLength)) {
+      return make_error("the replica's copy {} exceeds MAX_PATH={}; set a shorter data_directory",
+                        copy_path.string(), MAX_PATH);
+    }
+    TOCSIN_RETURN_IF_ERROR(status);
   }
   return {};
 }
@@ -59,41 +68,16 @@ Path get_original_path(const StagingSlot& slot, const Path& path) {
   return text;
 }
 
-Result<BuildFiles> BuildFiles::read(const ReplicaSpec& spec) {
-  BuildFiles files(spec);
-  for (const auto& [entries, contents] :
-       {std::pair(&spec.code_files, &files.code_),
-        std::pair(&spec.configuration_files, &files.configuration_)}) {
-    for (const auto& [path, file] : *entries) {
-      files.total_bytes_ += file.content->size();
-      contents->emplace(path, file.content);
-    }
-  }
-  if (files.total_bytes_ > kMaxCopiedFileBytes)
-    return make_error("the build's files exceed max_bytes={}", kMaxCopiedFileBytes);
+BuildFiles::BuildFiles(const ReplicaSpec& spec)
+    : spec_(&spec), seed_data_(spec.seed_files.begin(), spec.seed_files.end()) {
+  for (const auto& [path, file] : spec.code_files) code_.emplace(path, file.content);
+  for (const auto& [path, file] : spec.configuration_files)
+    configuration_.emplace(path, file.content);
   for (const std::string& path : spec.settings.requested_libraries) {
-    if (const auto entry = files.code_.find(path); entry != files.code_.end())
-      files.requested_code_.insert(*entry);
+    if (const auto entry = code_.find(path); entry != code_.end()) requested_code_.insert(*entry);
   }
-  for (const SeedData& seed : spec.settings.seed_data) {
-    TOCSIN_ASSIGN_OR_RETURN(paths, list_files(seed.source));
-    for (const Path& path : paths) {
-      TOCSIN_ASSIGN_OR_RETURN(content, files.read_content(path));
-      files.seed_data_[get_seed_destination(seed, path)] =
-          std::make_shared<const Bytes>(std::move(content));
-    }
-  }
-  for (const auto& [path, content] : spec.substituted_files) {
-    files.seed_data_.erase(path);
-    files.configuration_[path] = std::make_shared<const Bytes>(content);
-  }
-  return files;
-}
-
-Result<Bytes> BuildFiles::read_content(const Path& path) {
-  TOCSIN_ASSIGN_OR_RETURN(content, read_file(path, kMaxCopiedFileBytes - total_bytes_));
-  total_bytes_ += content.size();
-  return content;
+  for (const auto& [path, content] : spec.substituted_files)
+    configuration_[path] = std::make_shared<const Bytes>(content);
 }
 
 Result<> BuildFiles::write_image(const StagingSlot& slot) const {

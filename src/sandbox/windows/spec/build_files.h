@@ -10,8 +10,8 @@ namespace tocsin {
 // path of a mirrored file refers to the copy.
 class BuildFiles {
  public:
-  // Reads the seed data. `spec` must outlive the result.
-  [[nodiscard]] static Result<BuildFiles> read(const ReplicaSpec& spec);
+  // `spec` must outlive this object.
+  explicit BuildFiles(const ReplicaSpec& spec);
 
   [[nodiscard]] Result<> write_image(const StagingSlot& slot) const;
   // Fills the work directory, which must be empty.
@@ -21,15 +21,11 @@ class BuildFiles {
  private:
   using Contents = std::map<Path, std::shared_ptr<const Bytes>>;
 
-  explicit BuildFiles(const ReplicaSpec& spec) : spec_(&spec) {}
-  [[nodiscard]] Result<Bytes> read_content(const Path& path);
-
   const ReplicaSpec* spec_;
   Contents code_;
   Contents requested_code_;  // The service may look for it below its working directory.
   Contents configuration_;
   Contents seed_data_;
-  std::size_t total_bytes_ = 0;
 };
 
 // Returns the slot's copy of the library at an absolute path, or an empty path.

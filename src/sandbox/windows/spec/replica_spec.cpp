@@ -54,16 +54,6 @@ bool has_local_path(std::string_view argument) {
          (!is_url && argument.find(":/") != std::string_view::npos);
 }
 
-Result<BuildFile> load_build_file(const sandbox_wire::File& message) {
-  TOCSIN_ASSIGN_OR_RETURN(digest, Digest::from_bytes(message.digest()));
-  if (compute_sha256(message.content()) == digest)
-    return BuildFile{digest, std::make_shared<const Bytes>(message.content())};
-  TOCSIN_ASSIGN_OR_RETURN(file, read_build_file(message.path()));
-  if (file.digest == digest) return file;
-  return make_error("{} has changed since the service started; restart the service",
-                    message.path());
-}
-
 }  // namespace
 
 Result<BuildFile> read_build_file(const Path& path, std::size_t max_bytes) {
@@ -87,6 +77,7 @@ Result<std::vector<Path>> list_files(const Path& path) try {
 void apply_replica_settings(ReplicaSpec& spec, const ReplicaSettings& settings,
                             const std::vector<std::string>& private_paths) {
   spec.settings = settings;
+  spec.private_paths = private_paths;
   const Result<> result = add_configured_files(spec, private_paths);
   spec.setup_error = result ? "" : result.error().message;
   for (const std::string& path : settings.requested_libraries) {
@@ -107,34 +98,6 @@ BuildId compute_build_id(const ReplicaSpec& spec) {
     append_framed_message(identity, is_local ? "" : argument);
   }
   return {compute_sha256(identity).bytes};
-}
-
-Result<ReplicaSpec> receive_replica_spec(int socket) {
-  TOCSIN_ASSIGN_OR_RETURN(payload, receive_message(socket));
-  TOCSIN_ASSIGN_OR_RETURN(file_payload, receive_message(socket));
-  payload += file_payload;  // Parsing merges the two.
-  sandbox_wire::Spec message;
-  if (!message.ParseFromString(payload) || message.arguments().empty())
-    return make_error("replica spec of payload_bytes={} is malformed", payload.size());
-  ReplicaSpec spec{.arguments = {message.arguments().begin(), message.arguments().end()},
-                   .environment = {message.environment().begin(), message.environment().end()},
-                   .working_directory = message.working_directory(),
-                   .protocol = message.is_udp() ? Protocol::Udp : Protocol::Tcp,
-                   .fixed_port = static_cast<std::uint16_t>(message.port()),
-                   .staging_directory = message.staging_directory(),
-                   .setup_error = message.setup_error(),
-                   .settings = decode_replica_settings(message.settings())};
-  for (const sandbox_wire::File& entry : message.substituted_files())
-    spec.substituted_files[entry.path()] = entry.content();
-  for (const sandbox_wire::File& entry : message.files()) {
-    const Result<BuildFile> file = load_build_file(entry);
-    if (!file) {
-      spec.setup_error = file.error().message;
-      break;
-    }
-    (entry.is_executable() ? spec.code_files : spec.configuration_files)[entry.path()] = *file;
-  }
-  return spec;
 }
 
 OpaqueReplicaSpec::OpaqueReplicaSpec() : OpaqueReplicaSpec(ReplicaSpec()) {}
@@ -165,6 +128,7 @@ Result<> OpaqueReplicaSpec::send_to_worker(int channel) const {
   message.set_is_udp(spec_->protocol == Protocol::Udp);
   message.set_port(spec_->fixed_port);
   message.set_staging_directory(spec_->staging_directory);
+  message.mutable_hidden_paths()->Assign(spec_->private_paths.begin(), spec_->private_paths.end());
   message.set_setup_error(spec_->setup_error);
   *message.mutable_settings() = encode_replica_settings(settings);
   return send_message(channel, message.SerializeAsString());

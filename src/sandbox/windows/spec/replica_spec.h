@@ -16,7 +16,7 @@ inline constexpr std::size_t kMaxCopiedFileBytes = std::size_t{512} << 20;
 struct BuildFile {
   Digest digest;
   std::shared_ptr<const Bytes> content;
-  FileMetadata metadata;  // While it is unchanged, a worker can read the content from the disk.
+  FileMetadata metadata;  // While it is unchanged, a broker can read the content from the disk.
 
   bool operator==(const BuildFile& other) const { return digest == other.digest; }
 };
@@ -37,6 +37,9 @@ struct ReplicaSpec {
   // Paths at which replicas get the throwaway pair of settings.tls. They are no part of the
   // identity.
   std::map<std::string, Bytes> substituted_files;
+  // By destination. Only a worker has them.
+  std::map<std::string, std::shared_ptr<const Bytes>> seed_files;
+  std::vector<std::string> private_paths;  // Only the agent has them.
   std::set<Bytes> key_texts;      // Of every TLS key since the service started. See read_key_text.
   std::string staging_directory;  // Private. It receives the replicas' copies of the files.
   // If not empty, the reason why the spec is incomplete. No pool is created from it.
@@ -60,8 +63,5 @@ void apply_replica_settings(ReplicaSpec& spec, const ReplicaSettings& settings,
 // Leaves out what differs between hosts with the same build: directories, ports and the
 // environment.
 [[nodiscard]] BuildId compute_build_id(const ReplicaSpec& spec);
-
-// Blocks until the result of OpaqueReplicaSpec::send_to_worker has arrived.
-[[nodiscard]] Result<ReplicaSpec> receive_replica_spec(int socket);
 
 }  // namespace tocsin

@@ -1,4 +1,4 @@
-#include "sandbox/windows/confinement/network_filters.h"
+#include "sandbox/windows/broker/network_filters.h"
 
 #include <fwpmu.h>
 
