@@ -51,18 +51,19 @@ A scan shows that a thread sleeps, but not for which request.
 | Each step awaits only the sleeps that began in its round | Built. A variant passed behind a pooled thread that slept in successive requests, and behind a lock that a sleeping thread held. |
 | Each step awaits all sleeps | Not built. Every request still waits 1 s, and steady traffic makes a pooled thread look periodic. |
 | Output on a stream as evidence that its thread is still there | Not built. One broadcasting thread can account for many streams, and hide another sleep. |
-| **The first option, only for threads that serve one connection** | Chosen. See `ConnectionThreads`. A wait for a user-mode lock in such a thread, or unanswered input, holds the round as before. |
+| The next option, but holding the round only for waits on user-mode locks | Built. At the system call, a wait for a kernel mutex looks like a blocking `recv`. |
+| **The first option, only for threads that serve one connection** | Chosen. See `ConnectionThreads`. Unanswered input holds the round as before, and so does a wait of such a thread whose stack has no Winsock frame. |
 
 Twenty subscribers, then an ordinary request 0.5 s later, in three alternating runs:
 
 | | The request | All subscribers and five requests served |
 |---|---|---|
-| Sleeps hold the round | 2.71, 2.77, 1.69 s | 3.74, 3.94, 2.52 s |
-| Chosen | 0.12, 0.09, 0.07 s | 1.19, 1.22, 1.23 s |
+| Sleeps hold the round | 2.61, 1.61, 1.63 s | 3.30, 2.32, 2.32 s |
+| Chosen | 0.04, 0.07, 0.04 s | 1.13, 1.10, 1.11 s |
 
 Open:
 
 - Streams on pooled threads still delay other clients.
-- A scan cannot tell a wait for a kernel object from a blocking `recv`. Work that follows a reply and waits on such an object for
-  another connection's sleeping thread is no longer awaited. The live service's execution filter still applies to it.
+- An idle background thread looks like one that waits for a lock. Work that it does after a reply is no longer awaited while
+  another connection's sleeping thread holds that lock. The live service's execution filter still applies to it.
 - A pool that has started a thread for every connection so far looks like a thread for each connection.

@@ -69,7 +69,7 @@ Result<int> run_test_worker(const Path& directory) {
 
 bool check_confinement(const Path& directory) {
   const Result<int> exit_code = run_test_worker(directory);
-  if (exit_code == 0 || exit_code == 1) return exit_code == 0;
+  if (exit_code && (*exit_code == 0 || *exit_code == 1)) return *exit_code == 0;
   return print_result("an unprivileged worker runs", exit_code.and_then([](DWORD code) -> Result<> {
     return make_error("it ended with exit_code={:#x}", code);
   }));

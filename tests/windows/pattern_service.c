@@ -15,7 +15,7 @@ enum { CONTROL_FLOW_GUARD_CODE = 10, SHADOW_STACK_CODE = 57, FATAL_EXCEPTION_COD
 static volatile LONG request_count;
 static volatile LONG needs_late_pipe;
 static char* reserved_page;
-static SRWLOCK deferral_lock = SRWLOCK_INIT;
+static HANDLE deferral_mutex;
 
 OWN_FRAME static void use_buffer(char* buffer) { (void)buffer; }
 
@@ -200,9 +200,9 @@ OWN_FRAME static long run_request(char command, const char* data, size_t length)
 
 // Runs after the reply. With '+', requests wait for each other.
 static void run_deferred_request(char command, const char* data, size_t length) {
-  if (command == '+') AcquireSRWLockExclusive(&deferral_lock);
+  if (command == '+') WaitForSingleObject(deferral_mutex, INFINITE);
   Sleep(DEFERRAL_MS);
-  if (command == '+') ReleaseSRWLockExclusive(&deferral_lock);
+  if (command == '+') ReleaseMutex(deferral_mutex);
   overwrite_return_address(data, length);
 }
 
@@ -269,6 +269,7 @@ int main(int argument_count, char** arguments) {
   WSADATA winsock;
   if (argument_count != 3 || WSAStartup(MAKEWORD(2, 2), &winsock) != 0) return 2;
   reserved_page = VirtualAlloc(NULL, 1, MEM_RESERVE, PAGE_READWRITE);
+  deferral_mutex = CreateMutexA(NULL, FALSE, NULL);
   SetUnhandledExceptionFilter(handle_unhandled_exception);
   const char* mode = arguments[2];
   if (strcmp(mode, "pipe") == 0) start_thread(serve_pipe, NULL);

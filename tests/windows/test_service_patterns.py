@@ -116,11 +116,16 @@ def test_requests_overtake_subscribers_whose_sleeps_are_awaited(cluster):
             assert [subscriber.recv(6) for subscriber in subscribers] == 20 * [b"event\n"]
         return len(served_subscribers) < len(subscribers)
 
-    wait_until(has_overtaken_subscriber)
+    # The thread of this connection waits in recv meanwhile.
+    with send_concurrently(host, [b"Rbenign\n"]) as (idle_connection,):
+        assert idle_connection.recv(16) == b"0\n"
+        wait_until(has_overtaken_subscriber)
 
 
 @pytest.mark.parametrize(
-    "mode, command", [("threads", b"C"), ("threads", b"+"), ("pool", b"C")], ids=str
+    "mode, command",
+    [("threads", b"C"), ("threads", b"+"), ("pool", b"C")],
+    ids=["own-thread", "mutex", "pooled-thread"],
 )
 def test_overflow_after_reply_and_sleep_is_blocked_behind_another_sleep(cluster, mode, command):
     host = start_screened_service(cluster, mode)

@@ -12,13 +12,15 @@ bool ConnectionThreads::is_connection_thread(const ThreadWaits& waits,
                                                   : new_thread_count == new_connection_count_;
 }
 
-bool ConnectionThreads::can_defer_sleeps(const ThreadWaits& waits) const {
+bool ConnectionThreads::can_defer_sleeps(const IdleScanner& scanner) const {
+  const ThreadWaits& waits = scanner.get_thread_waits();
   return std::ranges::all_of(waits.kinds, [&](const auto& entry) {
     const auto& [serial_number, kind] = entry;
     if (kind == ThreadWaits::Kind::Sleep) return is_connection_thread(waits, serial_number);
     // An unclassified thread may serve a connection too.
-    return kind != ThreadWaits::Kind::Lock ||
-           (serial_number < classified_thread_count_ && !threads_.contains(serial_number));
+    return kind == ThreadWaits::Kind::PeriodicSleep ||
+           (serial_number < classified_thread_count_ && !threads_.contains(serial_number)) ||
+           scanner.is_in_socket_call(serial_number);
   });
 }
 

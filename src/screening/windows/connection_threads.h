@@ -14,9 +14,9 @@ namespace tocsin {
 class ConnectionThreads {
  public:
   void add_connection() { ++new_connection_count_; }
-  // Whether each sleeping thread serves one connection, and no such thread waits for a lock, which
-  // a sleeping one may hold.
-  [[nodiscard]] bool can_defer_sleeps(const ThreadWaits& waits) const;
+  // Whether each sleeping thread serves one connection, and the others that do wait for a socket.
+  // Any other wait may be for a lock that a sleeping thread holds. It needs the debugger's lock.
+  [[nodiscard]] bool can_defer_sleeps(const IdleScanner& scanner) const;
   // Call it for each scan that can end a round.
   void record_idle_scan(const ThreadWaits& waits, bool has_unanswered_input,
                         TimePoint current_time);

@@ -69,14 +69,17 @@ bool LongLivedReplica::handle_events() {
 
 bool LongLivedReplica::check_idle(int hop_count, bool has_unanswered_input) {
   // Unanswered input may be waiting for any thread that sleeps.
-  const bool may_defer_sleeps = !has_unanswered_input && !is_isolated_;
+  const auto can_defer_sleeps = [&] {
+    const auto lock = replica_->lock_state();
+    return !has_unanswered_input && !is_isolated_ &&
+           threads_.can_defer_sleeps(replica_->get_scanner());
+  };
   Activity activity = Activity::Blocked;
   bool is_idle = true;
   for (; is_idle && blocked_scan_count_ < hop_count; ++blocked_scan_count_) {
     activity = replica_->scan_threads();
     is_idle =
-        activity == Activity::Blocked || (activity == Activity::Sleeping && may_defer_sleeps &&
-                                          threads_.can_defer_sleeps(replica_->get_thread_waits()));
+        activity == Activity::Blocked || (activity == Activity::Sleeping && can_defer_sleeps());
   }
   has_seen_sleep_ |= activity == Activity::Sleeping;
   is_awaiting_sleep_ = activity == Activity::Sleeping && !is_idle;
@@ -87,7 +90,8 @@ bool LongLivedReplica::check_idle(int hop_count, bool has_unanswered_input) {
     check_round_limits();
     return false;
   }
-  threads_.record_idle_scan(replica_->get_thread_waits(), has_unanswered_input, get_current_time());
+  threads_.record_idle_scan(replica_->get_scanner().get_thread_waits(), has_unanswered_input,
+                            get_current_time());
   return true;
 }
 

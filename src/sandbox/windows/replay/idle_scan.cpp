@@ -5,6 +5,7 @@
 #include <bit>
 
 #include "platform/clock.h"
+#include "sandbox/windows/debug/stack_unwinder.h"
 
 namespace tocsin {
 namespace {
@@ -69,16 +70,17 @@ bool is_runnable(HANDLE thread) {
   return information.state != 0 && information.state != kWaitingState;
 }
 
-std::uint64_t read_instruction_pointer(HANDLE thread) {
+BranchRegisters read_registers(HANDLE thread) {
   CONTEXT registers{.ContextFlags = CONTEXT_CONTROL};
+  registers.ContextFlags |= CONTEXT_INTEGER;
   SuspendThread(thread);
   GetThreadContext(thread, &registers);
   ResumeThread(thread);
-  return registers.Rip;
+  return to_branch_registers(registers);
 }
 
 // Returns std::nullopt if a thread is runnable.
-std::optional<std::map<DWORD, std::uint64_t>> read_instruction_pointers(
+std::optional<std::map<DWORD, BranchRegisters>> read_all_registers(
     const TargetProcess& process, std::unique_lock<std::mutex>& lock) {
   std::map<DWORD, FileDescriptor> threads;
   for (const auto& [id, thread] : process.get_threads()) {
@@ -88,12 +90,11 @@ std::optional<std::map<DWORD, std::uint64_t>> read_instruction_pointers(
                     DUPLICATE_SAME_ACCESS);
     threads[id] = adopt_handle(copy);
   }
-  std::map<DWORD, std::uint64_t> addresses;
+  std::map<DWORD, BranchRegisters> registers;
   lock.unlock();
-  for (const auto& [id, thread] : threads)
-    addresses[id] = read_instruction_pointer(to_handle(thread));
+  for (const auto& [id, thread] : threads) registers[id] = read_registers(to_handle(thread));
   lock.lock();
-  return addresses;
+  return registers;
 }
 
 }  // namespace
@@ -106,10 +107,7 @@ void IdleScanner::find_system_calls() {
       const auto offset = module->image->find_export(name);
       if (!offset) return;
       min_wait_times_[module->base + *offset] = min_wait_time;
-      if (name == "NtDelayExecution")
-        function_kinds_[module->base + *offset] = ThreadWaits::Kind::Sleep;
-      if (name == "NtWaitForAlertByThreadId" || name == "NtWaitForKeyedEvent")
-        function_kinds_[module->base + *offset] = ThreadWaits::Kind::Lock;
+      if (name == "NtDelayExecution") sleep_function_ = module->base + *offset;
     };
     for (const char* name : kWaitFunctions) add_function(name, Duration::zero());
     for (const char* name : kIoFunctions) add_function(name, kMinIoWaitTime);
@@ -135,35 +133,39 @@ bool IdleScanner::is_waiting(DWORD thread_id, HANDLE thread, std::uint64_t addre
   return call.is_waiting;
 }
 
-ThreadWaits::Kind IdleScanner::get_wait_kind(DWORD thread_id, std::uint64_t address) const {
-  const auto function = function_kinds_.upper_bound(address - kSystemCallStubBytes);
-  if (function == function_kinds_.end() || function->first > address)
-    return ThreadWaits::Kind::Other;
-  return function->second == ThreadWaits::Kind::Sleep && periodic_threads_.contains(thread_id)
-             ? ThreadWaits::Kind::Other
-             : function->second;
+bool IdleScanner::is_in_socket_call(std::uint64_t serial_number) const {
+  for (const StackFrame& frame : list_stack_frames(process_, registers_.at(serial_number))) {
+    if (!frame.call.is_runtime_library) break;
+    if (frame.call.address.module == "ws2_32.dll" || frame.call.address.module == "mswsock.dll")
+      return true;
+  }
+  return false;
 }
 
 Activity IdleScanner::scan_threads(std::unique_lock<std::mutex>& lock) {
   if (min_wait_times_.empty()) find_system_calls();
   sleeping_threads_.clear();
-  auto addresses = read_instruction_pointers(process_, lock);
-  if (!addresses || process_.get_threads().empty()) return Activity::Running;
-  std::erase_if(pending_calls_, [&](const auto& call) { return !addresses->contains(call.first); });
+  auto registers = read_all_registers(process_, lock);
+  if (!registers || process_.get_threads().empty()) return Activity::Running;
+  std::erase_if(pending_calls_, [&](const auto& call) { return !registers->contains(call.first); });
   std::erase_if(periodic_threads_, [this](const auto& entry) {
     const auto thread = process_.get_threads().find(entry.first);
     return thread == process_.get_threads().end() || thread->second.serial_number != entry.second;
   });
   waits_ = {.created_thread_count = process_.get_created_thread_count()};
+  registers_.clear();
   bool is_running = false;
   for (const auto& [id, thread] : process_.get_threads()) {
-    const std::uint64_t address = (*addresses)[id];  // 0 for a new thread.
+    const std::uint64_t address = (*registers)[id].rip;  // 0 for a new thread.
+    registers_[thread.serial_number] = (*registers)[id];
+    ThreadWaits::Kind& kind = waits_.kinds[thread.serial_number] = ThreadWaits::Kind::Other;
     if (!is_waiting(id, thread.handle, address)) {
       is_running = true;
-      continue;
+    } else if (address - sleep_function_ < kSystemCallStubBytes) {
+      kind = periodic_threads_.contains(id) ? ThreadWaits::Kind::PeriodicSleep
+                                            : ThreadWaits::Kind::Sleep;
+      if (kind == ThreadWaits::Kind::Sleep) sleeping_threads_[id] = thread.serial_number;
     }
-    const ThreadWaits::Kind kind = waits_.kinds[thread.serial_number] = get_wait_kind(id, address);
-    if (kind == ThreadWaits::Kind::Sleep) sleeping_threads_[id] = thread.serial_number;
   }
   if (is_running) return Activity::Running;
   return sleeping_threads_.empty() ? Activity::Blocked : Activity::Sleeping;

@@ -17,7 +17,7 @@ enum class Activity : std::uint8_t {
 struct ThreadWaits {
   enum class Kind : std::uint8_t {
     Sleep,  // As in Activity::Sleeping.
-    Lock,   // A critical section, an SRW lock or a condition variable.
+    PeriodicSleep,
     Other,
   };
 
@@ -36,6 +36,8 @@ class IdleScanner {
   // The threads that slept at the last scan are periodic jobs from now on.
   void ignore_current_sleeps() { periodic_threads_.merge(sleeping_threads_); }
   [[nodiscard]] const ThreadWaits& get_thread_waits() const { return waits_; }
+  // Whether the thread's wait at the last scan was part of a socket call. It needs the lock.
+  [[nodiscard]] bool is_in_socket_call(std::uint64_t serial_number) const;
 
  private:
   struct PendingCall {
@@ -46,13 +48,13 @@ class IdleScanner {
   };
 
   void find_system_calls();
-  [[nodiscard]] ThreadWaits::Kind get_wait_kind(DWORD thread_id, std::uint64_t address) const;
   [[nodiscard]] bool is_waiting(DWORD thread_id, HANDLE thread, std::uint64_t address);
 
   const TargetProcess& process_;
-  std::map<std::uint64_t, Duration> min_wait_times_;           // By the address of a function.
-  std::map<DWORD, PendingCall> pending_calls_;                 // By thread.
-  std::map<std::uint64_t, ThreadWaits::Kind> function_kinds_;  // By address, except Kind::Other.
+  std::map<std::uint64_t, Duration> min_wait_times_;  // By the address of a function.
+  std::map<DWORD, PendingCall> pending_calls_;        // By thread.
+  std::uint64_t sleep_function_ = 0;
+  std::map<std::uint64_t, BranchRegisters> registers_;  // By serial_number, at the last scan.
   ThreadWaits waits_;
   // These two map the ID of a thread to its serial_number.
   std::map<DWORD, std::uint64_t> sleeping_threads_;

@@ -55,7 +55,7 @@ class Replica final : private Debugger::Observer {
   [[nodiscard]] Activity scan_threads();
   // The threads that slept at the last scan are periodic jobs from now on.
   void ignore_current_sleeps() { scanner_.ignore_current_sleeps(); }
-  [[nodiscard]] const ThreadWaits& get_thread_waits() const { return scanner_.get_thread_waits(); }
+  [[nodiscard]] const IdleScanner& get_scanner() const { return scanner_; }
   [[nodiscard]] Duration read_cpu_time();
   // See PollingObserver.
   [[nodiscard]] Duration get_polling_interval() const { return polling_interval_; }
