@@ -18,7 +18,7 @@ Found by independent model testers at a488f1a: `flood-from-shared-addresses`, `f
 
 `permits` gave no result, also with version 0.4.0. That version passed 30 toys at 1,000/s: also `gatehouse`, `shipments` and `spooler`. `shipments` and `docks` restarted once there, before [a fix](bug-short-handle-lets-variant-pass.md) that was shown only for `shipments`. From other addresses, both pass all 37 at 1,000/s.
 
-**The three regressions.** `gatehouse` passes since [a fix](bug-hit-rereads-data-files.md). `shipments` passed three later runs of three, and failed one on an overloaded machine. `spooler` still fails, with 45 of 400 sessions, and passes 500/s. Version 0.4.0 let 78 to 92% of its frames skip screening during the attack, and in two later runs also failed 1 and 31 sessions. No check dominates the profile: each harmless request forks a shell in the live service, and a process in a replica.
+**The three regressions.** `gatehouse` passes since [a fix](critical-calls.md). `shipments` passed three later runs of three, and failed one on an overloaded machine. `spooler` still fails, with 45 of 400 sessions, and passes 500/s. Version 0.4.0 let 78 to 92% of its frames skip screening during the attack, and in two later runs also failed 1 and 31 sessions. No check dominates the profile: each harmless request forks a shell in the live service, and a process in a replica.
 
 **Later attempts.** Both were measured on a busy machine, showed no gain, and were dropped. Closing the shared replica's connections of waiting probable exploits: `spooler` failed 45 to 244 of 400 sessions, against 38 to 194 without. Never throttling the isolated replicas: `portal` at 250/s failed 319 and 324, against 287 and 323. At 1,000/s the patched `spooler` needs 3.9 of its four cores without an agent, so no core is left to screen every frame.
 

@@ -157,7 +157,7 @@ void collect_command_names(Words words, std::optional<ShellDialect> shell, std::
 void collect_script_names(const SourceText& script, ShellDialect dialect, std::size_t depth,
                           std::vector<SourceText>& names) {
   if (depth == kMaxScriptDepth) return;
-  for (const ShellCommand& command : split_shell_commands(script, dialect)) {
+  for (const ShellCommand& command : split_shell_commands(script, dialect, /*adds_markers=*/true)) {
     collect_command_names(command, dialect, depth + 1, names);
   }
 }
@@ -200,7 +200,7 @@ Bytes flatten_exec_call(const std::string& path, const std::vector<std::string>&
   return flat_call;
 }
 
-std::vector<SourceText> find_program_names(const std::string& path,
+std::vector<SourceText> find_call_elements(const std::string& path,
                                            const std::vector<std::string>& arguments) {
   ShellCommand words;
   std::size_t offset = 0;
@@ -217,9 +217,16 @@ std::vector<SourceText> find_program_names(const std::string& path,
   return names;
 }
 
+std::vector<SourceText> find_program_names(const std::string& path,
+                                           const std::vector<std::string>& arguments) {
+  std::vector<SourceText> names = find_call_elements(path, arguments);
+  std::erase_if(names, is_shell_marker);
+  return names;
+}
+
 Bytes get_exec_signature(const std::string& path, const std::vector<std::string>& arguments) {
   Bytes signature;
-  for (const SourceText& name : find_program_names(path, arguments)) {
+  for (const SourceText& name : find_call_elements(path, arguments)) {
     signature.append(name.text).push_back('\0');
   }
   // A shell runs the file that its first operand names.

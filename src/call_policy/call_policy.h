@@ -32,7 +32,13 @@ struct CallPolicy {
 [[nodiscard]] std::vector<SourceText> find_program_names(const std::string& path,
                                                          const std::vector<std::string>& arguments);
 
-// Equal for two calls that run the same programs in the same order, whatever their other arguments.
+// Likewise, with the markers of shell_lexer.h. An injected redirection writes a file without a
+// program.
+[[nodiscard]] std::vector<SourceText> find_call_elements(const std::string& path,
+                                                         const std::vector<std::string>& arguments);
+
+// Equal for two calls that have the same elements in the same order, whatever their other
+// arguments.
 [[nodiscard]] Bytes get_exec_signature(const std::string& path,
                                        const std::vector<std::string>& arguments);
 

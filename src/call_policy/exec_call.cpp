@@ -11,7 +11,7 @@
 namespace tocsin {
 
 std::vector<SourceText> list_program_names(const ExecCall& call) {
-  std::vector<SourceText> names = find_program_names(call.path, call.arguments);
+  std::vector<SourceText> names = find_call_elements(call.path, call.arguments);
   std::ranges::stable_sort(names, {}, [](const SourceText& name) { return name.offsets.front(); });
   return names;
 }

@@ -73,7 +73,7 @@ struct ExecDecision {
   ExecVerdict verdict = ExecVerdict::Refuse;
 };
 
-// As find_program_names, but in the order of the text, so a command precedes its substitutions.
+// As find_call_elements, but in the order of the text, so a command precedes its substitutions.
 [[nodiscard]] std::vector<SourceText> list_program_names(const ExecCall& call);
 [[nodiscard]] std::vector<std::string> list_program_file_names(const ExecCall& call);
 

@@ -97,6 +97,7 @@ class ShellLexer {
       const bool owns_parenthesis = list.context == Context::CasePattern || list.subshell_depth > 0;
       if (ends_at_parenthesis && !owns_parenthesis && consume_text(")")) break;
       if (consume_text("#")) {
+        if (has_redirection_) add_marker(kCommentMarker, index_ - 1);
         skip_to_line_end();
       } else if (!consume_text("\\\n") && !read_redirection(list) && !read_parentheses(list) &&
                  !read_operator(list)) {
@@ -219,6 +220,8 @@ class ShellLexer {
     }
     if (!is_here_document && !consume_text("<<") && !consume_text(">") && !consume_text("&"))
       consume_text("|");
+    add_marker(kRedirectionMarker, script_.text.find_first_of("<>", start_index));
+    has_redirection_ = true;
     skip_characters(" \t");
     const std::size_t word_index = index_;
     SourceText operand = read_word();
@@ -284,6 +287,11 @@ class ShellLexer {
     return list.context != Context::Command || word == "esac" ||
            (is_bash_ && (is_timed || word == "coproc")) ||
            std::ranges::find(kReservedWords, word) != kReservedWords.end();
+  }
+
+  void add_marker(string_view marker, std::size_t index) {
+    commands_.push_back(
+        {{std::string(marker), std::vector(marker.size(), script_.offsets[index])}});
   }
 
   void finish_command(CommandList& list) {
@@ -384,6 +392,7 @@ class ShellLexer {
   bool is_bash_;
   std::size_t depth_;
   std::size_t index_ = 0;
+  bool has_redirection_ = false;
   std::size_t remaining_lookahead_bytes_ = kMaxShellNestingDepth * script_.text.size();
   std::vector<HereDocument> here_documents_;  // Their bodies start after the next newline.
   std::vector<ShellCommand> commands_;
@@ -391,8 +400,13 @@ class ShellLexer {
 
 }  // namespace
 
-std::vector<ShellCommand> split_shell_commands(const SourceText& script, ShellDialect dialect) {
-  return ShellLexer(script, dialect == ShellDialect::Bash, 0).split_commands();
+std::vector<ShellCommand> split_shell_commands(const SourceText& script, ShellDialect dialect,
+                                               bool adds_markers) {
+  auto commands = ShellLexer(script, dialect == ShellDialect::Bash, 0).split_commands();
+  if (!adds_markers)
+    std::erase_if(commands,
+                  [](const ShellCommand& command) { return is_shell_marker(command.front()); });
+  return commands;
 }
 
 }  // namespace tocsin

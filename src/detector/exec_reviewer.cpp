@@ -94,8 +94,11 @@ class ExecReviewer::Review : public std::enable_shared_from_this<Review> {
   }
 
   [[nodiscard]] bool names_program(const Candidate& candidate) const {
-    const std::vector<std::string> file_names = list_program_file_names(query_.call);
-    return !file_names.empty() && contains_program_name(*candidate.session, {file_names.back()});
+    const std::vector<SourceText> names =
+        find_program_names(query_.call.path, query_.call.arguments);
+    return !names.empty() &&
+           contains_program_name(*candidate.session,
+                                 {Bytes(get_program_file_name(names.back().text))});
   }
 
   // An exploit can repeat a call that a harmless request makes too, and must not make that fail.

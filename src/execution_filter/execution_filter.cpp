@@ -5,6 +5,7 @@
 #include <set>
 #include <utility>
 
+#include "call_policy/call_policy.h"
 #include "execution_filter/execution_filter.pb.h"
 
 namespace tocsin {
@@ -199,7 +200,8 @@ std::optional<CallAssessment> assess_call(const CallFilters& filters, const Exec
   const std::uint64_t signature_hash = hash_exec_signature(call);
   const bool is_familiar = std::ranges::any_of(filters, [&](const auto& entry) {
     return std::ranges::count(entry.second.earlier_signatures, signature_hash) > 0 ||
-           (entry.second.lacks_first_program && list_program_names(call).size() <= 2);
+           (entry.second.lacks_first_program &&
+            find_program_names(call.path, call.arguments).size() <= 2);
   });
   std::optional<CallAssessment> assessment;
   for (const auto& [bug_id, profile] : filters) {

@@ -1,6 +1,7 @@
 #include "verifier/call_review.h"
 
 #include <algorithm>
+#include <cctype>
 #include <span>
 
 #include "verifier/encoding_models.h"
@@ -28,24 +29,24 @@ std::vector<Bytes> split_into_runs(const ExecCall& call) {
   return runs;
 }
 
-// As a counter, a time or a process ID does.
+// As a counter, a time or a process ID does, in decimal or hexadecimal.
 bool differ_as_numbers(const Bytes& first, const Bytes& second) {
   const auto remove_digits = [](Bytes word) {
-    const bool has_digit =
-        std::erase_if(word, [](char byte) { return byte >= '0' && byte <= '9'; }) > 0;
-    return has_digit ? std::optional(word) : std::nullopt;
+    std::erase_if(word, [](unsigned char byte) { return std::isxdigit(byte) != 0; });
+    return word;
   };
-  return remove_digits(first) && remove_digits(first) == remove_digits(second);
+  const auto has_digit = [](const Bytes& word) {
+    return word.find_first_of("0123456789") != Bytes::npos;
+  };
+  return has_digit(first) && has_digit(second) && remove_digits(first) == remove_digits(second);
 }
 
-// Whether the calls differ only in words, and those have equal lengths or hold numbers.
+// Whether the calls differ only in words.
 bool has_same_layout(const ExecCall& left, const ExecCall& right) {
-  return std::ranges::equal(
-      split_into_runs(left), split_into_runs(right), [](const Bytes& first, const Bytes& second) {
-        return first == second ||
-               (is_word_character(first.front()) &&
-                (first.size() == second.size() || differ_as_numbers(first, second)));
-      });
+  return std::ranges::equal(split_into_runs(left), split_into_runs(right),
+                            [](const Bytes& first, const Bytes& second) {
+                              return first == second || is_word_character(first.front());
+                            });
 }
 
 // Changes the input where it holds parts of one call, and observes what a replica then runs.
@@ -64,6 +65,7 @@ class CallMutator {
   // The first prefix_bytes of the name may be the service's.
   Result<std::optional<bool>> is_name_chosen(std::size_t name_index, std::size_t prefix_bytes = 0) {
     const SourceText& name = names_.at(name_index);
+    if (is_shell_marker(name)) return is_redirection_chosen(name);
     if (prefix_bytes >= name.text.size()) return false;
     // With its quotes, as the client has sent it.
     const std::size_t offset = name.offsets[prefix_bytes];
@@ -139,6 +141,35 @@ class CallMutator {
 
  private:
   enum class Effect : std::uint8_t { KeepsName, ChangesName, RemovesCall };
+
+  // Whether the call loses a redirection once the input no longer has its operator.
+  Result<std::optional<bool>> is_redirection_chosen(const SourceText& marker) {
+    constexpr std::size_t kContextBytes = 3;
+    if (marker.text != kRedirectionMarker) return false;
+    const std::size_t offset = marker.offsets.front();
+    const std::size_t length = std::min(kContextBytes, flat_call_.find('\0', offset) - offset);
+    const std::vector<EncodingMatch> matches =
+        find_encoded_bytes(input_, flat_call_, offset, length);
+    if (matches.size() > kMaxOccurrenceCount) return std::nullopt;
+    for (const EncodingMatch& match : matches) {
+      Bytes input = input_;
+      const std::size_t match_bytes = match.input_end - match.input_begin;
+      input.replace(match.input_begin, match_bytes, match_bytes, 'x');
+      TOCSIN_ASSIGN_OR_RETURN(outcome, replayer_.replay_script(replace_input(script_, input)));
+      const auto has_elements = [this](const ObservedExec& other) {
+        return hash_exec_signature(to_exec_call(other)) == hash_exec_signature(call_);
+      };
+      const auto has_start = [&](const ObservedExec& other) {
+        const std::vector<SourceText> names = list_program_names(to_exec_call(other));
+        return names.size() > 1 && names[0].text == names_[0].text &&
+               names[1].text == names_[1].text;
+      };
+      if (std::ranges::none_of(outcome.exec_calls, has_elements) &&
+          std::ranges::any_of(outcome.exec_calls, has_start))
+        return true;
+    }
+    return false;
+  }
 
   Result<Effect> test_name(std::size_t name_index, Matches matches) {
     TOCSIN_ASSIGN_OR_RETURN(calls, replay_mutation(matches));
@@ -291,7 +322,7 @@ CallProfile derive_call_profile(Replayer& replayer, const ReplayScript& challeng
     const std::string_view file_name = get_program_file_name(names[index].text);
     // The alert's author can put further programs beside the proven one.
     const bool is_chosen =
-        names[index].text == program.challenged_name ||
+        names[index].text == program.challenged_name || names[index].text == kCommentMarker ||
         ((index > 0 || !is_system_interpreter(program.call.path)) &&
          mutator.is_name_chosen(index, names[index].text.size() - file_name.size())
              .value_or(std::nullopt)

@@ -48,12 +48,14 @@ TEST(CallPolicy, ignores_arguments_of_other_programs_and_positional_parameters) 
   EXPECT_EQ(find_program_names("/bin/sh", {"sh", "-c", "one \"$1\"", "sh", "; data"}).size(), 2);
 }
 
-TEST(CallPolicy, signature_depends_on_programs_only) {
+TEST(CallPolicy, signature_depends_on_programs_and_redirections_only) {
   const auto get_signature = [](const char* script) {
     return get_exec_signature("/bin/sh", {"sh", "-c", script});
   };
   EXPECT_EQ(get_signature("echo a"), get_signature("echo 'b; c'"));
   EXPECT_NE(get_signature("echo a"), get_signature("echo a; echo"));
+  EXPECT_NE(get_signature("echo a"), get_signature("echo a >b"));
+  EXPECT_NE(get_signature("echo a >b"), get_signature("echo a >c # >b"));
 }
 
 TEST(CallPolicy, client_chooses_program_unless_service_prefix_confines_it) {

@@ -115,6 +115,17 @@ def test_name_without_letters_or_behind_the_longest_label_is_refused(start_hosts
     assert_hits_live_check(host, b"LABEL " + script)
 
 
+def test_injected_redirection_writes_no_file(start_hosts, tmp_path):
+    (host,) = start_hosts(build_service("c", tmp_path))
+    raise_alert(host, b"LABEL box; inertmissingtool")
+    assert_benign_requests_run(host.port, 1)
+    marker_path = tmp_path / "marker"
+    for operator in (b" > ", b";>", b" 1>>"):
+        send_trigger(host, b"LABEL x" + operator + bytes(marker_path))
+    assert not marker_path.exists()
+    assert run_session(host.port, b"LABEL 'a > b'") == [b"OK a > b"]
+
+
 @pytest.mark.parametrize("command", [b"echo other", b"echo dock", b"echo x; inertmissingtool"])
 def test_harmless_requests_train_no_variant_of_an_own_program(start_hosts, tmp_path, command):
     program_path = compile_toy("../calls/overwritten_command.c", tmp_path, "")

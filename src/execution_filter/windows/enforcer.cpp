@@ -12,18 +12,18 @@ ExecutionFilterEnforcer::ExecutionFilterEnforcer(Debugger& debugger, Enforcement
       mode_(mode),
       on_hit_(std::move(on_hit)) {}
 
-void ExecutionFilterEnforcer::set_filters(ExecutionFilterSet filters) {
+void ExecutionFilterEnforcer::set_filters(const ExecutionFilterSet& filters) {
   // The process is running. Unchanged filters keep their breakpoints, and the others lose theirs
   // only once the new ones are in place.
   auto obsolete_filters = std::exchange(filters_.filters, {});
-  for (auto& [bug_id, filter] : filters.filters) {
+  for (const auto& [bug_id, filter] : filters.filters) {
     if (const auto previous = obsolete_filters.find(bug_id);
         previous != obsolete_filters.end() && previous->second == filter) {
       filters_.filters.insert(obsolete_filters.extract(previous));
       continue;
     }
     failures_.erase(bug_id);
-    filters_.filters[bug_id] = std::move(filter);
+    filters_.filters[bug_id] = filter;
     for (const auto& [base, module] : process_.get_modules()) apply_filter(bug_id, module);
   }
   for (const auto& [bug_id, filter] : obsolete_filters) breakpoints_.remove_breakpoints(&filter);

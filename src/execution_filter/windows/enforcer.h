@@ -15,7 +15,7 @@ class ExecutionFilterEnforcer final : public ReplicaExtension {
   ExecutionFilterEnforcer(Debugger& debugger, EnforcementMode mode, HitHandler on_hit);
 
   // The checks in a module that is not loaded take effect when it is.
-  void set_filters(ExecutionFilterSet filters);
+  void set_filters(const ExecutionFilterSet& filters);
   // The filters that could not be applied, with reasons.
   [[nodiscard]] const std::map<BugId, std::string>& get_failures() const { return failures_; }
 

@@ -29,6 +29,8 @@ constexpr std::array kLibcFiles = {
     "/etc/ethers",       "/etc/gai.conf",  "/etc/group",    "/etc/host.conf", "/etc/hosts",
     "/etc/locale.alias", "/etc/localtime", "/etc/networks", "/etc/passwd",    "/etc/protocols",
     "/etc/rpc",          "/etc/services",  "/etc/shells"};
+// A replica skips them, but some runtimes look a shell up before they call execve.
+constexpr std::array kShells = {"/bin/sh", "/usr/bin/sh", "/bin/bash", "/usr/bin/bash"};
 // For pthread_exit, pthread_cancel and backtrace.
 constexpr const char* kUnwindLibrary = "/lib/x86_64-linux-gnu/libgcc_s.so.1";
 
@@ -51,6 +53,10 @@ void ReplicaSpecBuilder::add_libc_runtime_files() {
         !is_within_any_directory(add_symlinks(path).native(), spec_.runtime_directories)) {
       std::ignore = add_file(path, FileRole::Support);
     }
+  }
+  for (const char* path : kShells) {
+    if (resolve_public_path(path) && !spec_.files.contains(add_symlinks(path)))
+      std::ignore = add_file(path, FileRole::Support);
   }
   std::ignore = add_file(kUnwindLibrary, FileRole::Support);
 }

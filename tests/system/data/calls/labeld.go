@@ -18,9 +18,9 @@ func handleRequest(line string) string {
 	if strings.HasPrefix(line, "LABEL ") {
 		script = "echo " + line[6:]
 	}
-	command := exec.Command("/bin/sh", "-c", script)
+	command := exec.Command("sh", "-c", script)
 	if line == "SYSTEM" {
-		command = exec.Command("/bin/uname")
+		command = exec.Command("uname")
 	}
 	output, _ := command.Output()
 	if command.ProcessState == nil {

@@ -1,15 +1,14 @@
 """The toy of labeld.c in Python."""
 
-import itertools
+import random
 import socketserver
 import subprocess
 import sys
 
-JOB_NUMBERS = itertools.count(1)
-
 
 def handle_request(line):
-    script = f"echo job{next(JOB_NUMBERS)} | cut -c -3"
+    job_number = random.getrandbits(random.randrange(20, 60))  # Its length varies too.
+    script = f"echo job1{job_number:x} | cut -c -3"
     if line.startswith("LABEL "):
         script = "echo " + line[6:]
     command = ["uname"] if line == "SYSTEM" else ["/bin/sh", "-c", script]
