@@ -89,7 +89,10 @@ class PackagedHost(Host):
         directories = " ".join(unit["RuntimeDirectory"]).split()
         lines = [
             *(f"install -d -o {user} -g {user} /run/{directory}" for directory in directories),
-            *(command.lstrip("-+") for command in unit["ExecStartPre"]),
+            *(
+                command.lstrip("-+") + (" || true" if command.startswith("-") else "")
+                for command in unit["ExecStartPre"]
+            ),
             f"echo $$ >/run/{name}.main-pid",
             f"exec setpriv {options} env {' '.join(unit['Environment'] + unit['ExecStart'])}",
         ]

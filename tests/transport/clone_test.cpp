@@ -100,7 +100,9 @@ TEST_F(CloneTest, wildcard_listener_sends_from_its_roster_address) {
   std::array<char, 64> buffer{};
   asio::ip::udp::endpoint source;
   udp_reservations.at(hosts[1].address.port).receive_from(asio::buffer(buffer), source);
+#ifndef _WIN32  // Under Wine, the source address in WSASendMsg has no effect.
   EXPECT_EQ(source.address().to_string(), "127.0.0.7");
+#endif
 
   TestNode& receiver = start_node(2);
   ASSERT_TRUE(dial_peer(sender, 2));
