@@ -113,6 +113,10 @@ void IncidentHistory::record_test(const nlohmann::json& event) {
 }
 
 void IncidentHistory::add_event(const nlohmann::json& event) {
+  if (event.at("event") == "exec_unexplained") {
+    (*history_.mutable_unexplained_execs())[event.value("service", "")] = event.value("reason", "");
+    return save_history();
+  }
   if (event.at("event") == "service_tested") return record_test(event);
   if (event.at("event") == "crash_unexplained")
     return record_crash(event.value("service", ""), event.value("reason", ""));
@@ -174,6 +178,7 @@ void IncidentHistory::acknowledge_attacks() {
     bug.clear_sources();
   }
   history_.clear_crashes();
+  history_.clear_unexplained_execs();
   history_.clear_credential_alert_ids();
   save_history();
 }

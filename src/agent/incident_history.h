@@ -34,6 +34,7 @@ class IncidentHistory {
   }
   // Empty unless the service has crashed without an alert.
   [[nodiscard]] std::string get_unexplained_crash(std::string_view service) const;
+  [[nodiscard]] const auto& get_unexplained_execs() const { return history_.unexplained_execs(); }
   // Empty unless the latest `service test` of this build has failed.
   [[nodiscard]] std::string get_test_failure(std::string_view service,
                                              std::string_view build_id) const;

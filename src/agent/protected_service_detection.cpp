@@ -45,7 +45,12 @@ void ProtectedService::start_detector() {
               return record_unexplained_crash(reason);
             deferred_crash_reason_ = reason;
           },
-      .on_filter = std::bind_front(&ProtectedService::handle_detection_filter, this)};
+      .on_filter = std::bind_front(&ProtectedService::handle_detection_filter, this),
+      .on_unverifiable_exec =
+          [this](const ReplicaGap& gap) {
+            context_.events.write_event("exec_unexplained",
+                                        {{"service", config_.name}, {"reason", describe_gap(gap)}});
+          }};
   exec_reviewer_ = std::make_unique<ExecReviewer>(
       *pool_, ExecReviewer::Handlers{
                   .get_recent_sessions = handlers.get_recent_sessions,

@@ -322,7 +322,7 @@ std::vector<std::string> list_service_warnings(const Agent& agent, const Protect
     for (const std::string& port : start->unprotected_ports)
       add_warning("has an unprotected port, because its replicas do not open it", port);
   }
-  add_warning("CANNOT BE VERIFIED, so no alert protects it",
+  add_warning("CANNOT BE VERIFIED, so an alert may not protect it",
               find_verification_fault(agent, service));
   add_warning("may be vulnerable, because an alert is unverifiable",
               service.get_ledger().describe_state(fleet_wire::UNVERIFIABLE));
@@ -334,6 +334,10 @@ std::vector<std::string> list_service_warnings(const Agent& agent, const Protect
               service.get_catalog().describe_lasting_gap());
   add_warning("keeps a demoted filter because its check is inconclusive",
               service.get_reverifier().describe_stalled_check());
+  const auto& execs = agent.get_incidents().get_unexplained_execs();
+  if (const auto entry = execs.find(service.get_config().name); entry != execs.end())
+    add_warning("ran a program that a client may have named, and its replay is unverifiable",
+                entry->second);
   add_warning("crashed without an alert",
               agent.get_incidents().get_unexplained_crash(service.get_config().name));
   add_warning(service.get_config().guard.data_path == DataPath::Kernel ? "is not guarded"

@@ -436,6 +436,7 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
       return;
     }
     search_->apply_result(analysis.candidates, result);
+    if (result.audit.gap) exec_gap_ = result.audit.gap;
     if (result.finding) resume_time_ = get_current_time() + kDelayAfterFinding;
     if (search_->has_found_violation()) last_violation_time_ = get_current_time();
     if (search_->is_finished()) finish_search();
@@ -464,6 +465,10 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
     if (search.has_skipped_sessions()) carry_over_names(events);
     if (events.crash_count == 0 && search.get_unexplained_count() > 0)
       exec_resume_time_ = current_time + kDelayAfterUnexplainedExec;
+    if (const auto gap = std::exchange(exec_gap_, std::nullopt);
+        gap && search.get_unexplained_count() > 0 && !search.has_found_violation() &&
+        handlers_.on_unverifiable_exec)
+      handlers_.on_unverifiable_exec(*gap);
     if (events.has_crashed && events.last_report_time > last_violation_time_ + kCrashAftermath)
       trace_crash(search);
   }
@@ -537,6 +542,7 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
   TimePoint name_search_time_;
   TimePoint search_start_time_;
   TimePoint last_violation_time_ = TimePoint::min();
+  std::optional<ReplicaGap> exec_gap_;  // Of the present search; see AnalysisResult::audit.
   std::optional<TracedCrash> traced_crash_;
   std::vector<TracedCrash> unresolved_crashes_;  // Each has a bug in bugs_in_analysis_.
   Bytes last_target_bytes_;                      // Of the latest crash that had a target.

@@ -68,6 +68,9 @@ class Detector {
     std::function<void(const Bug&, const ReplayScript&, bool was_forwarded)> on_variant;
     std::function<void(const std::string& reason)> on_unexplained_crash;  // Optional.
     std::function<void(Filter)> on_filter;  // Optional. It follows each on_detection.
+    // Optional. No replay explains a new exec call, and one whose input names its program had a
+    // gap.
+    std::function<void(const ReplicaGap&)> on_unverifiable_exec{};
   };
 
   Detector(asio::io_context& io_context, WorkerPool& pool, DetectorSettings settings,

@@ -306,12 +306,8 @@ Result<std::optional<Proof>> prove_with_real_helpers(Replayer& replayer, const R
                                                      Observation& observation,
                                                      const ProofRequest& request,
                                                      const KnownBugs& known_bugs) {
-  const auto is_service_call = [&policy = replayer.get_call_policy()](const ObservedExec& call,
-                                                                      const Bytes& input) {
-    return find_native_candidates({.exec_calls = {call}}, input, policy).empty();
-  };
   if (std::ranges::none_of(observation.outcome.exec_calls, &ObservedExec::is_skipped) ||
-      !replayer.select_helpers(is_service_call))
+      !replayer.select_helpers(make_service_call_selector(replayer.get_call_policy())))
     return std::nullopt;
   bool is_faithful = false;
   const auto find_proof = [&]() -> OptionalProof {

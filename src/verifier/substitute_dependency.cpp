@@ -166,6 +166,22 @@ bool is_repeatable(const Proof& proof, const ReplayOutcome& outcome) {
 
 }  // namespace
 
+HelperSelector make_service_call_selector(const CallPolicy& policy) {
+  return [&policy](const ObservedExec& call, const Bytes& input) {
+    return find_native_candidates({.exec_calls = {call}}, input, policy).empty();
+  };
+}
+
+void follow_real_helpers(Replayer& replayer, const ReplayScript& script, Observation& observation) {
+  if (!observation.divergence ||
+      std::ranges::none_of(observation.outcome.exec_calls, &ObservedExec::is_skipped) ||
+      !replayer.select_helpers(make_service_call_selector(replayer.get_call_policy())))
+    return;
+  Result<Observation> other = replayer.observe_script(script, /*inspects_heap=*/false);
+  replayer.select_helpers({});
+  if (other && !other->divergence) observation = std::move(*other);
+}
+
 std::optional<ReplicaGap> find_used_substitute(const ReplayOutcome& outcome) {
   const auto call = std::ranges::find(outcome.exec_calls, true, &ObservedExec::is_skipped);
   if (call != outcome.exec_calls.end()) return describe_helper(*call);

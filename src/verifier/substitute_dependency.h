@@ -16,6 +16,13 @@ namespace tocsin {
                                                             Observation& observation, Proof proof,
                                                             bool is_confirmed_live);
 
+// Selects the calls whose program no bytes of the input appear to name.
+[[nodiscard]] HelperSelector make_service_call_selector(const CallPolicy& policy);
+
+// A skipped helper's missing output changes the replies, although a check would run that helper. So
+// this replaces a divergent observation if a run with the real helpers is faithful.
+void follow_real_helpers(Replayer& replayer, const ReplayScript& script, Observation& observation);
+
 // Returns the first substitute that the replay has used, if any.
 [[nodiscard]] std::optional<ReplicaGap> find_used_substitute(const ReplayOutcome& outcome);
 

@@ -8,12 +8,14 @@
 #include "verifier/encoding_models.h"
 #include "verifier/minimiser.h"
 #include "verifier/redaction.h"
+#include "verifier/substitute_dependency.h"
 
 namespace tocsin {
 namespace {
 
 // Each run with real helpers costs a new replica.
 constexpr std::size_t kMaxHelperAttemptCount = 4;
+constexpr std::size_t kMaxAuditCount = 2;
 constexpr int kUserAddressBits = 47;
 
 bool is_unanswered(const ReplayScript& script) {
@@ -87,6 +89,7 @@ class CandidateAnalysis {
       }
     }
     if (!proof) {
+      if (hides_live_program(observation)) audit_candidate(index, observation, result);
       result.permitted_exec_signatures.insert(result.permitted_exec_signatures.end(),
                                               signatures.begin(), signatures.end());
       result.explained_event_count += signatures.size();
@@ -137,6 +140,24 @@ class CandidateAnalysis {
       return !name.empty() && !name.starts_with('/') &&
              contains_encoded_name(observation.input, name);
     });
+  }
+
+  // Whether the replay may have stopped short of a new live call whose program the input names.
+  [[nodiscard]] bool hides_live_program(const Observation& observation) const {
+    if (request_.exec_signatures.empty() || !lacks_named_program(observation)) return false;
+    return observation.divergence ||
+           std::ranges::any_of(*request_.executed_programs, [&](const Bytes& name) {
+             return request_.executed_programs->contains(mark_as_later_command(name)) &&
+                    contains_encoded_name(observation.input, name);
+           });
+  }
+
+  void audit_candidate(std::size_t index, const Observation& observation, AnalysisResult& result) {
+    if (result.audit.gap || !result.audit.unknown_paths.empty() || ++audit_count_ > kMaxAuditCount)
+      return;
+    result.audit =
+        replayer_.get_backend().audit_replay(request_.candidates[index]).value_or(ReplayAudit());
+    if (auto gap = find_used_substitute(observation.outcome)) result.audit.gap = std::move(gap);
   }
 
   // Whether a proof that depends on a substitute must wait for the live service. It need not if the
@@ -239,6 +260,7 @@ class CandidateAnalysis {
   std::optional<Proof> proof_;
   ReplayScript proven_script_;
   std::size_t helper_attempt_count_ = 0;
+  std::size_t audit_count_ = 0;
 };
 
 }  // namespace

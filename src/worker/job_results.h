@@ -50,7 +50,9 @@ struct AnalysisResult {
   std::vector<Bytes> permitted_exec_signatures;
   std::size_t explained_event_count = 0;  // See AnalysisRequest. A finding explains one event.
   bool has_reproduced_crash = false;      // A candidate crashed the replica without a violation.
-  std::string error;                      // Why the analysis was inconclusive; empty if it was not.
+  // Of a candidate that names a program which only the live service has run.
+  ReplayAudit audit{};
+  std::string error;  // Why the analysis was inconclusive; empty if it was not.
 };
 
 // The classification of a session that makes no claim. Verified: it commits a violation.

@@ -3,6 +3,7 @@
 #include "verifier/call_review.h"
 #include "verifier/input_filter.h"
 #include "verifier/redaction.h"
+#include "verifier/substitute_dependency.h"
 #include "verifier/verifier.h"
 #include "worker/analysis.h"
 #include "worker/protocol.h"
@@ -150,6 +151,9 @@ Result<JobRunner::Report> JobRunner::run_analysis(const worker_protocol::Job& jo
     if (result.finding->gap) *report.mutable_gap() = encode_gap(*result.finding->gap);
     return send_verdict_and_make_filter(std::move(report), script, *proof);
   }
+  if (result.audit.gap) *report.mutable_gap() = encode_gap(*result.audit.gap);
+  report.mutable_unknown_paths()->Add(result.audit.unknown_paths.begin(),
+                                      result.audit.unknown_paths.end());
   if (request.exec_signatures().empty() && request.event_count() > result.explained_event_count &&
       result.error.empty() && !result.has_reproduced_crash) {
     TOCSIN_ASSIGN_OR_RETURN(scripts, decode_scripts(request.candidates()));
@@ -177,6 +181,9 @@ Result<JobRunner::Report> JobRunner::run_classification(const worker_protocol::J
     report.set_script_index(static_cast<std::uint32_t>(&script - scripts.data()));
     if (report.has_bug()) break;
     if (outcome.sent_message_count < script.messages.size()) report.set_has_ended_early(true);
+    // Screening does not need to know.
+    if (!job.classification().trusts_known_bugs())
+      follow_real_helpers(replayer_, script, verification.observation);
     if (!verification.observation.divergence) report.set_is_faithful(true);
   }
   return report;

@@ -2,6 +2,7 @@
 
 #include "platform/clock.h"
 #include "verifier/session_input.h"
+#include "verifier/substitute_dependency.h"
 
 namespace tocsin {
 namespace {
@@ -10,6 +11,7 @@ Result<Observation> replay_request(Replayer& replayer, const ReplayScript& scrip
                                    worker_protocol::SelfTestReport& report) {
   const TimePoint start_time = get_current_time();
   TOCSIN_ASSIGN_OR_RETURN(observation, replayer.observe_script(script, /*inspects_heap=*/false));
+  follow_real_helpers(replayer, script, observation);
   report.set_replay_nanoseconds((get_current_time() - start_time).count());
   report.set_has_started(true);
   report.set_reply(concatenate_messages(observation.outcome.replies));

@@ -103,6 +103,8 @@ void WorkerPool::analyse_sessions(const AnalysisRequest& request,
     if (lacks_library && !report.analysis.finding)
       report.analysis = {.error = "the replica lacks a library that the service can load"};
     const std::optional<Finding>& finding = report.analysis.finding;
+    const std::optional<ReplicaGap>& gap = report.result.check.gap;
+    if (!finding) report.analysis.audit.gap = gap ? gap : find_host_file(report.unknown_paths);
     if (finding) {
       *pending = {finding->bug, to_script(finding->alert)};
       scheduler->add_known_bug(finding->bug);

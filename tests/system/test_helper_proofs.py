@@ -166,16 +166,17 @@ def test_path_between_the_root_and_a_fixed_suffix_is_proved(start_helper_user, n
     assert "verified" in submit_alert(host, b"tmp/inertmarker")
 
 
-@pytest.mark.parametrize("name_format", ["./report-%s", "report-%s"])
-def test_long_name_of_an_absent_program_is_no_overflow(start_helper_user, name_format):
+@pytest.mark.parametrize(
+    "name_format, expected", [("./report-%s", "contained"), ("report-%s", "refuted")]
+)
+def test_long_name_of_an_absent_program_is_no_overflow(start_helper_user, name_format, expected):
     name = b"QuarterlyInventoryOfAllNorthernDepotsByCustomerAndDay"
     condition = "is_word(line)&&start_report(line)"
     (host,) = start_helper_user("copy_label", "", condition, name_format, shadow_share=1.0)
     send_refused_sessions(host, [name], [b"REFUSED"])
     assert host.read_events("alert_raised") == []
-    output = submit_alert(host, name, BUFFER_OVERFLOW)
-    if "refuted" not in output:
-        assert "contained" in output
+    assert expected in submit_alert(host, name, BUFFER_OVERFLOW)
+    if expected == "contained":
         wait_for_coverage(host)
     assert run_session(host.port, name) == [b"REFUSED"]
 

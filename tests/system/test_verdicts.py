@@ -318,3 +318,37 @@ def test_screening_leaves_a_bug_behind_a_stub_to_its_execution_filter(start_toy,
             assert run_session(host.port, OVERFLOW) == [b"REFUSED"]
             assert list_filter_states(host) == ["contained", "enforced"]
         assert host.read_events("service_crashed") == []
+
+
+def test_hijack_behind_an_unknown_helper_is_contained_without_a_live_crash(start_toy, data_path):
+    flags = '-O1 -pie -fPIE -DANSWERS_HIJACK -DHELPER="cat<"DATA_PATH">/dev/null"'
+    (host,) = start_toy("job_reporter.c", flags, shadow_share=1.0)
+    trigger = (b"A" * 64 + data_path.read_bytes()).hex().encode()
+    assert run_session(host.port, trigger) == [b"REFUSED"]
+    wait_for_coverage(host)
+    assert list_filter_states(host) == ["contained"]
+
+
+def test_status_warns_of_a_live_injection_that_the_replica_cannot_reach(start_toy, data_path):
+    data_path.write_text("yes")
+    flags = "-DCONDITION=has_enabling_data() -DACTION=print_label(line)"
+    (host,) = start_toy("program_runner.c", flags, shadow_share=0.0)
+    assert run_session(host.port, TRIGGERS["print_label"]) == [b"EXIT 1"]
+    host.wait_for_status(lambda status: status["warnings"])
+    (warning,) = host.get_status()["warnings"]
+    assert "ran a program" in warning and str(data_path) in warning
+    host.run("alert", "acknowledge")
+    assert host.get_status()["warnings"] == []
+
+
+def test_reply_with_the_output_of_a_helper_counts_as_faithful(start_toy):
+    flags = '-DPREFIX_BYTES=0 -DHELPER="echo\\40depot|tr\\40a-z\\40A-Z" -DCHECKS_LENGTH'
+    (host,) = start_toy("helper_output.c", flags, shadow_share=1.0)
+
+    def has_enough_samples():
+        assert run_session(host.port, b"LABEL 7") == [b"OK DEPOT"]
+        return host.get_service_status()["replay_sample_count"] >= 5
+
+    wait_until(has_enough_samples)
+    assert host.get_service_status()["can_verify"]
+    host.run("service", "test", "toy", "--recent")

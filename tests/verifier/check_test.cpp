@@ -24,7 +24,7 @@ TEST_P(ToyCheck, verifies_alert_in_a_few_native_runs) {
             2 + (extra == extra_run_counts.end() ? 0 : extra->second));
 }
 
-TEST_P(ToyCheck, refutes_alert_on_patched_build_in_at_most_two_native_runs) {
+TEST_P(ToyCheck, refutes_alert_on_patched_build_in_two_native_runs_and_one_for_helpers) {
   ToyAlert patched = GetParam();
   patched.program = patched.program.substr(0, patched.program.find('-')) + "-patched";
   PoolFixture fixture(patched.make_options());

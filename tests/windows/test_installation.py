@@ -59,7 +59,7 @@ def test_installed_service_only_relays_and_can_be_upgraded(tmp_path, install_dir
     shutil.copytree(windows_host.directory, install_directory, dirs_exist_ok=True)
     status = wait_until(read_service_status)
     assert not status["services"][0]["can_verify"]
-    assert any("no alert protects it: the confinement self-test" in w for w in status["warnings"])
+    assert any("may not protect it: the confinement self-test" in w for w in status["warnings"])
     assert "confinement self-test failed" in (install_directory / "agent.log").read_text()
     assert exchange(windows_host, PING).endswith(b"PONG")
     assert 'tocsin_service_can_verify{service="freight"} 0' in run_tocsin("metrics", "show")

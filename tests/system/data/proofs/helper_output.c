@@ -10,6 +10,9 @@ NOINLINE static void handle_request(int connection, const char* line, int length
   FILE* helper = popen(HELPER, "r");
   size_t output_length = fread(output, 1, sizeof output, helper);
   if (pclose(helper) != 0) return (void)dprintf(connection, "ERROR\n");
+#ifdef CHECKS_LENGTH
+  if (output_length == 0) return (void)dprintf(connection, "EMPTY\n");
+#endif
   memcpy(system_name, output + PREFIX_BYTES,
          output_length - PREFIX_BYTES - 1); /* Without the newline. */
   dprintf(connection, "OK %s\n", system_name);

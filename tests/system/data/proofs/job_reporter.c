@@ -1,7 +1,16 @@
 // Overflows a function pointer behind a constant helper. DATA_PATH gets the marker's address.
 #include "../checks/serial_main.h"
 
-static void create_marker(int connection) { close(creat(DATA_PATH ".marker", 0644)); }
+#ifndef HELPER
+#define HELPER "true"
+#endif
+
+static void create_marker(int connection) {
+#ifdef ANSWERS_HIJACK
+  dprintf(connection, "REFUSED\n");
+#endif
+  close(creat(DATA_PATH ".marker", 0644));
+}
 
 static void send_reply(int connection) { dprintf(connection, "OK\n"); }
 
@@ -17,7 +26,7 @@ NOINLINE static void handle_request(int connection, const char* line, int length
     char label[64];
     void (*volatile report)(int);
   } job;
-  if (system("true") != 0) return (void)dprintf(connection, "REFUSED\n");
+  if (system(HELPER) != 0) return (void)dprintf(connection, "REFUSED\n");
   job.report = send_reply;
   /* Planted bug: no length check. The line is hexadecimal, because an address may hold a newline.
    */
