@@ -4,6 +4,16 @@ import pytest
 
 from harness.cluster import BINARY_DIRECTORY, ROOT_DIRECTORY, Cluster
 
+DRILL_GROUP_COUNT = 3
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(items):
+    """A drill has timing limits and needs several cores, so only a few run at once."""
+    drills = [item for item in items if item.path.name.startswith("test_drill")]
+    for index, item in enumerate(drills):
+        item.add_marker(pytest.mark.xdist_group(f"drills-{index % DRILL_GROUP_COUNT}"))
+
 
 @pytest.fixture(scope="session")
 def package_path(tmp_path_factory):
