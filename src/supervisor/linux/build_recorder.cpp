@@ -43,10 +43,12 @@ void BuildRecorder::accept_installed_files() {
   const std::int64_t time_ns = get_unix_time_ns();
   builder_.set_installation_time(time_ns);
   // Files get the time of the latest clock tick, so the next one separates earlier from later ones.
-  for (timespec tick{};
-       clock_gettime(CLOCK_REALTIME_COARSE, &tick) == 0 &&
-       std::chrono::seconds(tick.tv_sec) + Duration(tick.tv_nsec) < Duration(time_ns) &&
-       get_unix_time_ns() >= time_ns;) {
+  constexpr int kMaxSleepCount = 40;  // Two ticks at 100 Hz. The wall clock can also step back.
+  timespec tick{};
+  for (int count = 0;
+       count < kMaxSleepCount && clock_gettime(CLOCK_REALTIME_COARSE, &tick) == 0 &&
+       std::chrono::seconds(tick.tv_sec) + Duration(tick.tv_nsec) < Duration(time_ns);
+       ++count) {
     std::this_thread::sleep_for(std::chrono::microseconds(500));
   }
 }
