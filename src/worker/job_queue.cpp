@@ -12,6 +12,8 @@ CpuPriority get_job_priority(const Job& job) {
     return CpuPriority::Urgent;
   if (job.kind == JobKind::Analysis)
     return is_first_attempt ? CpuPriority::Urgent : CpuPriority::Normal;
+  // A harmless request waits for these, and they trace only briefly or have paused a live call.
+  if (job.request.has_call_review() || job.request.limits_traces()) return CpuPriority::Normal;
   // A lower priority may be why an earlier attempt timed out.
   return job.kind == JobKind::Test || job.has_failed_before ? CpuPriority::Normal
                                                             : CpuPriority::Background;
