@@ -116,3 +116,14 @@ def test_closed_gate_passes_the_commands_of_the_unit(package_path, tmp_path):
         isolated_host.run_shell("systemctl restart store")
         isolated_host.wait_for_status(lambda status: status["services"][0]["gate"] == "holding")
         assert send_request(isolated_host, "ping", timeout_seconds=0.5) == ""
+
+
+def test_status_follows_a_port_that_a_reload_replaces(host):
+    host.start_unit("nginx")
+    host.run("service", "adopt", "nginx", "--apply")
+    host.run_shell("sed -i '/^files = /a startup_timeout = \"1h\"' /etc/tocsin/tocsin.toml")
+    host.run("config", "reload")
+    host.run_shell("sed -i 's/80 default/81 default/' /etc/nginx/sites-available/default")
+    host.run_shell("systemctl reload nginx")
+    expected_ports = [{"protocol": "tcp", "listen": "0.0.0.0:81"}]
+    wait_until(lambda: host.get_service_status()["ports"] == expected_ports)

@@ -84,8 +84,15 @@ bool BuildTracker::have_ports_changed(const ServerSnapshot& server) {
   if (!has_same_ports(std::exchange(scanned_listeners_, server.listeners), server.listeners))
     port_change_time_ = time;
   if (has_same_ports(listeners_, server.listeners)) return false;
-  if (recording_) return !build_ && time - server.start_time < kPortSettlingTime;
-  return time - port_change_time_ >= kPortSettlingTime;
+  const bool have_ports_settled = time - port_change_time_ >= kPortSettlingTime;
+  if (!recording_) return have_ports_settled;
+  // During a reload the old workers still have a port that the new configuration lacks. The
+  // recording would wait for it until startup_timeout.
+  const bool has_closed_port = std::ranges::any_of(listeners_, [&](const BackendRoute& route) {
+    return std::ranges::count(server.listeners, get_port(route), get_port) == 0;
+  });
+  return !build_ &&
+         (time - server.start_time < kPortSettlingTime || (has_closed_port && have_ports_settled));
 }
 
 std::map<std::string, ReplicaFile> BuildTracker::open_new_code(const ServerSnapshot& server) {
