@@ -10,10 +10,29 @@
 #include "platform/local_socket.h"
 
 namespace tocsin::drill {
+namespace {
+
+constexpr std::string_view kCgroupPrefix = "tocsin-drill-";
+
+// A drill that is killed leaves its empty cgroup. A younger one may be about to be entered.
+void remove_stale_cgroups(const Path& parent) {
+  const auto limit = std::filesystem::file_time_type::clock::now() - std::chrono::minutes(1);
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator(parent, error)) {
+    if (entry.path().filename().native().starts_with(kCgroupPrefix) &&
+        entry.last_write_time(error) < limit) {
+      rmdir(entry.path().c_str());
+    }
+  }
+}
+
+}  // namespace
 
 Result<> KernelEnvironment::enter_cgroup() {
   TOCSIN_ASSIGN_OR_RETURN(parent, find_own_cgroup());
-  const Path cgroup = parent / ("tocsin-drill-" + directory_.get_path().filename().string());
+  remove_stale_cgroups(parent);
+  const Path cgroup =
+      parent / (std::string(kCgroupPrefix) + directory_.get_path().filename().string());
   if (mkdir(cgroup.c_str(), 0755) != 0)
     return make_system_error("cannot create cgroup={}", cgroup.native());
   cgroup_ = cgroup;

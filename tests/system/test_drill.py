@@ -103,7 +103,9 @@ def test_only_root_gets_the_kernel_path(package_path, tmp_path):
     with create_systemd_host(package_path, tmp_path) as host:
         command = "tocsin drill --hosts 3 --json"
         for user, data_path in [("root", "kernel"), ("nobody", "proxy")]:
-            report = json.loads(host.run_shell(f"runuser -u {user} -- {command}").stdout)
+            properties = f"-p Type=oneshot -p User={user} -p StandardOutput=file:/run/{user}.json"
+            host.run_shell(f"systemd-run {properties} -p StandardError=journal {command}")
+            report = json.loads(host.run_shell(f"cat /run/{user}.json").stdout)
             assert report["data_path"] == data_path
         result = host.run_shell(f"runuser -u nobody -- {command} --data-path kernel", check=False)
         assert "--data-path=kernel: it needs root" in result.stderr

@@ -21,7 +21,7 @@ Result<> launch_service() {
   for (const int descriptor : {kChannelDescriptor, kInstanceLockDescriptor, kCgroupDescriptor})
     set_close_on_exec(descriptor);
   // Only the end of the channel stops the service, so that it gets its stop_timeout.
-  const SignalReceiver ignored_signals({SIGHUP, SIGINT, SIGTERM});
+  const SignalReceiver signals({SIGCHLD, SIGCONT, SIGHUP, SIGINT, SIGTERM});
   TOCSIN_ASSIGN_OR_RETURN(request, receive_agent_request(kChannelDescriptor));
   const auto* settings = std::get_if<SupervisorSettings>(&request);
   if (settings == nullptr) return make_error("the agent's first message has no settings");
@@ -36,7 +36,11 @@ Result<> launch_service() {
   }
   TOCSIN_RETURN_IF_ERROR(map_identities_unchanged(init_id));
   TOCSIN_RETURN_IF_ERROR(send_all(sockets.first.get(), "+"));
-  wait_for_all_children();
+  // The agent's death sends SIGCONT. A paused init process needs it too, to stop the service.
+  while (waitpid(init_id, nullptr, WNOHANG | __WALL) == 0) {
+    std::ignore = wait_until_readable(signals.get_descriptor(), std::chrono::hours(1));
+    if (signals.take_signal() == SIGCONT) signal_process(init_id, SIGCONT);
+  }
   return {};
 }
 

@@ -35,6 +35,8 @@ Result<Path> find_own_cgroup() {
   TOCSIN_ASSIGN_OR_RETURN(text, read_file("/proc/self/cgroup"));
   constexpr std::string_view kPrefix = "0::/";
   for (const std::string& line : split_words(text, "\n")) {
+    if (line.starts_with("0::/.."))
+      return make_error("this process is outside the root of its cgroup namespace");
     if (line == kPrefix) return mount_point;
     if (line.starts_with(kPrefix)) return mount_point / line.substr(kPrefix.size());
   }
