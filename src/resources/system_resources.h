@@ -35,8 +35,6 @@ bool set_process_priority(CpuPriority priority);
 void withhold_priority_privilege();
 // Without the privilege for Urgent, a helper's priority can only decrease.
 void set_helper_priority(int process_id, CpuPriority priority);
-// The same, called by the confined process of a helper.
-void set_own_helper_priority(CpuPriority priority);
 // The CPU time of the calling process, without its children.
 [[nodiscard]] Duration read_own_cpu_time();
 

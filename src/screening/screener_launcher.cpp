@@ -8,7 +8,6 @@
 namespace tocsin {
 namespace {
 
-constexpr Duration kMaxSetupDuration = std::chrono::seconds(5);
 constexpr std::size_t kMaxErrorBytes = 65536;
 constexpr std::size_t kMaxReportedErrorBytes = 1024;
 
@@ -104,19 +103,6 @@ void ScreenerLauncher::handle_reservation_change(ProcessList::iterator entry) {
   processes_.erase(entry);
 }
 
-// The screener lowers its own priority once its sandbox exists, but cannot lower its launcher's.
-void ScreenerLauncher::raise_startup_priority(ProcessList::iterator entry) {
-  Process& process = **entry;
-  if (process.setup.is_standby() || !HostResources::get(io_context_).try_take_urgent_slice())
-    return;
-  const int process_id = process.child->get_pid();
-  set_helper_priority(process_id, CpuPriority::Urgent);
-  process.timer.expires_after(kMaxSetupDuration);
-  process.timer.async_wait([process_id, token = std::weak_ptr(*entry)](std::error_code) {
-    if (!token.expired()) set_helper_priority(process_id, CpuPriority::Background);
-  });
-}
-
 Result<> ScreenerLauncher::spawn_process(ProcessList::iterator entry) {
   Process& process = **entry;
   const FileDescriptor guard_channel = std::move(process.guard_channel);
@@ -128,7 +114,6 @@ Result<> ScreenerLauncher::spawn_process(ProcessList::iterator entry) {
   options.waits_for_exec = false;
   TOCSIN_ASSIGN_OR_RETURN(child, ChildProcess::spawn(options));
   process.reservation->process_id = process.child.emplace(std::move(child)).get_pid();
-  raise_startup_priority(entry);
   MessageChannel::Handlers handlers{
       [this](ByteView error) { last_error_ = escape_bytes(error, kMaxReportedErrorBytes); },
       [this, entry](const Error& /*reason*/) { processes_.erase(entry); }};

@@ -52,7 +52,6 @@ class ScreenerLauncher {
 
   [[nodiscard]] Result<FileDescriptor> request_process(const OpaqueReplicaSpec& spec,
                                                        const screening_wire::Setup& setup);
-  void raise_startup_priority(ProcessList::iterator entry);
   void handle_reservation_change(ProcessList::iterator entry);
   [[nodiscard]] Result<> spawn_process(ProcessList::iterator entry);
 

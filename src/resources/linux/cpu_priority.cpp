@@ -27,9 +27,7 @@ int get_initial_nice_value() {
 }
 
 int get_nice_value(CpuPriority priority) {
-  // A helper may have been started at Urgent.
-  return std::max(get_initial_nice_value(), 0) +
-         kNiceOffsets.at(static_cast<std::size_t>(priority));
+  return get_initial_nice_value() + kNiceOffsets.at(static_cast<std::size_t>(priority));
 }
 
 bool set_task_priority(int thread_id, CpuPriority priority) {
@@ -42,14 +40,6 @@ bool set_task_priority(int thread_id, CpuPriority priority) {
   const sched_param parameters{};
   return sched_setscheduler(thread_id, SCHED_OTHER | SCHED_RESET_ON_FORK, &parameters) == 0 &&
          setpriority(PRIO_PROCESS, thread_id, get_nice_value(priority)) == 0;
-}
-
-// The confined process of a helper and each of its sandboxes lead a process group, which no task of
-// a replica can leave.
-void set_owner_priority(int owner_id, CpuPriority priority) {
-  setpriority(PRIO_PGRP, owner_id, get_nice_value(priority));
-  for (const int init_id : list_child_ids(owner_id))
-    setpriority(PRIO_PGRP, init_id, get_nice_value(priority));
 }
 
 // Another weight is the operator's choice.
@@ -87,12 +77,15 @@ void withhold_priority_privilege() {
   prctl(PR_CAP_AMBIENT, PR_CAP_AMBIENT_LOWER, CAP_SYS_NICE, 0, 0);
 }
 
+// The helper, its confined child and each sandbox of that child lead a process group, which no task
+// of a replica can leave.
 void set_helper_priority(int process_id, CpuPriority priority) {
-  setpriority(PRIO_PROCESS, process_id, get_nice_value(priority));
-  for (const int owner_id : list_child_ids(process_id)) set_owner_priority(owner_id, priority);
+  const int nice_value = get_nice_value(priority);
+  for (const int owner_id : list_child_ids(process_id)) {
+    setpriority(PRIO_PGRP, owner_id, nice_value);
+    for (const int init_id : list_child_ids(owner_id)) setpriority(PRIO_PGRP, init_id, nice_value);
+  }
 }
-
-void set_own_helper_priority(CpuPriority priority) { set_owner_priority(getpid(), priority); }
 
 Duration read_own_cpu_time() { return read_process_cpu_time(getpid()); }
 

@@ -11,7 +11,6 @@ bool set_process_priority(CpuPriority /*priority*/) { return false; }
 bool set_group_priority(CpuPriority /*priority*/) { return true; }
 void withhold_priority_privilege() {}
 void set_helper_priority(int /*process_id*/, CpuPriority /*priority*/) {}
-void set_own_helper_priority(CpuPriority /*priority*/) {}
 Duration read_own_cpu_time() { return {}; }
 
 }  // namespace tocsin

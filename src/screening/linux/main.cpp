@@ -28,17 +28,14 @@ Result<FileDescriptor> combine_channels() {
 Result<> run_screener() {
   raise_descriptor_limit();
   maximize_oom_score();
+  set_thread_priority(CpuPriority::Background);
   TOCSIN_ASSIGN_OR_RETURN(spec, receive_replica_spec(kChannelDescriptor));
   TOCSIN_ASSIGN_OR_RETURN(settings,
                           receive_screener_settings(kChannelDescriptor, spec.settings.limits));
   spec.settings.limits.replay_cpu_limit = kLifetimeCpuLimit;
   add_exact_allocator(settings.filters, spec);
-  // Each mount takes a lock of the whole machine, which must not wait for a low-priority task.
-  const ReplicaPoolOptions options{
-      .warm_count = 1, .confine_caller = true, .on_sandbox_created = [] {
-        set_own_helper_priority(CpuPriority::Background);
-      }};
-  TOCSIN_ASSIGN_OR_RETURN(pool, ReplicaPool::create(std::move(spec), options));
+  TOCSIN_ASSIGN_OR_RETURN(
+      pool, ReplicaPool::create(std::move(spec), {.warm_count = 1, .confine_caller = true}));
   if (settings.is_standby) {
     // After a failure the first round starts a replica itself, and reports the error.
     std::ignore = pool->replenish(kChannelDescriptor);

@@ -27,8 +27,7 @@ class SandboxPool final : public ReplicaPool {
                  {},
                  std::move(system_files)},
         warm_count_(options.warm_count),
-        has_spare_(options.has_spare),
-        on_sandbox_created_(options.on_sandbox_created) {}
+        has_spare_(options.has_spare) {}
 
   Result<Replica> acquire(ReplicaUse use) override {
     Sandbox* sandbox = nullptr;
@@ -167,7 +166,6 @@ class SandboxPool final : public ReplicaPool {
                                 Sandbox::create(context_, creation_, interrupt_descriptor));
         if (!sandbox) break;
         sandboxes_.push_back(std::move(sandbox));
-        if (on_sandbox_created_) on_sandbox_created_();
       }
       TOCSIN_RETURN_IF_ERROR(find_sandbox(State::Vacant)->start_replica());
     }
@@ -187,7 +185,6 @@ class SandboxPool final : public ReplicaPool {
   Sandbox::Creation creation_;
   std::size_t warm_count_;
   bool has_spare_;
-  std::function<void()> on_sandbox_created_;
   std::size_t checkpoint_request_count_ = 0;
 };
 

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <memory>
 #include <optional>
 
@@ -18,8 +17,6 @@ struct ReplicaPoolOptions {
   // descriptors stay usable. ReplicaPool::create then returns in a child process; the original
   // process waits and exits with the child's status, and the child dies with it.
   bool confine_caller = false;
-  // Optional. Called when the mounts of a new sandbox exist, before the service starts in it.
-  std::function<void()> on_sandbox_created{};
 };
 
 // Starts replicas of one build ahead of need. The calling process must be single-threaded; it
