@@ -43,9 +43,12 @@ activated sockets are duplicated, and the others are listed by sock_diag.
 
 ## Handshakes at a closed gate
 
-Handshakes pass, as they did with the proxy, so a client with a short connect timeout survives a closure. The cost appeared in a fault test: the connection belongs to the running
-process, and when the service restarted during the closure, 40 of 40 clients that had sent a record and closed their sockets lost it without an error. The proxy kept such input.
-Holding the SYN too would keep it, and would instead fail clients at their connect timeout. That is not built, and the loss is open.
+Wrong guess: that handshakes should pass, as they did with the proxy, so that a client with a short connect timeout survives a closure. The connection then belongs to the running
+process. In a fault test, clients sent a record and closed their sockets during a closure. 40 of 40 lost it without an error when the service restarted, and 20 of 20 when Redis
+had `timeout 3`. The proxy connected to the service only at the opening.
+
+Holding only the last ACK would not survive a restart, because the request belongs to the old listener. So the SYN is held. A client now fails visibly at its connect timeout,
+and a TCP health check fails during a closure.
 
 ## Capture
 

@@ -58,9 +58,9 @@ def test_one_trigger_protects_every_running_redis(package_path, tmp_path):
             assert_answers_ping(connections[host])
             assert host.describe_run(UNIT) == runs[host]
 
+        held_connection, held_attack = connections[isolated_host], open_connection(isolated_host)
         isolated_host.run_shell("ip link set fleet0 down")
         isolated_host.wait_for_status(lambda s: s["services"][0]["gate"] == "holding")
-        held_connection, held_attack = connections[isolated_host], open_connection(isolated_host)
         held_connection.sendall(PING)
         held_attack.sendall(commands.TRIGGER)
 

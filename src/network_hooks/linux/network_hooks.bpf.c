@@ -42,33 +42,40 @@ static __always_inline int is_unrestricted(const struct Service* service) {
   return policy->is_started && !policy->has_filters && service->time_ns < policy->open_deadline_ns;
 }
 
-// Handshakes and acknowledgements always pass, so replies keep flowing. A reset is queued so that
+// Acknowledgements always pass, so replies keep flowing. A reset is queued so that
 // it does not overtake held input.
 static __always_inline int has_input(const struct PacketHeader* packet) {
   return packet->protocol == kIpProtocolUdp || packet->payload_length ||
          (packet->tcp_flags & (kTcpFin | kTcpUrgent | kTcpReset));
 }
 
+static __always_inline int is_connection_request(const struct PacketHeader* packet) {
+  return (packet->tcp_flags & (kTcpSyn | kTcpAck)) == kTcpSyn;
+}
+
+// A closed gate also holds new connections, which the service would otherwise accept, and close as
+// idle or at a restart while their input waits.
 // Corresponds to Gate::admit_client. Applies only if is_enforced.
 static __always_inline enum Admission admit_packet(const struct Service* service,
                                                    const struct __sk_buff* skb,
                                                    const struct PacketHeader* packet) {
   const struct ServicePolicy* policy = &service->control->policy;
-  if (is_unrestricted(service) || !has_input(packet) || skb->mark == service->attachment->own_mark)
+  if (is_unrestricted(service) || !(has_input(packet) || is_connection_request(packet)) ||
+      skb->mark == service->attachment->own_mark)
     return kServe;
   if (!policy->is_started) return kHold;
   const int can_screen =
       classify_port(policy, packet->protocol, packet->flow.service_port) == kScreenedPort;
-  if (service->time_ns >= policy->open_deadline_ns &&
-      !contains_client(&policy->exempt_networks, &packet->flow))
-    return policy->screens_without_lease && can_screen ? kScreen : kHold;
-  return policy->has_filters && can_screen ? kScreen : kServe;
+  const int is_cut_off = service->time_ns >= policy->open_deadline_ns &&
+                         !contains_client(&policy->exempt_networks, &packet->flow);
+  if (is_cut_off && !(policy->screens_without_lease && can_screen)) return kHold;
+  return (is_cut_off || policy->has_filters) && can_screen && has_input(packet) ? kScreen : kServe;
 }
 
 // Without a listener, TCP would refuse the connection.
 static __always_inline int must_await_restart(const struct Service* service,
                                               const struct PacketHeader* packet) {
-  if ((packet->tcp_flags & (kTcpSyn | kTcpAck)) != kTcpSyn) return 0;
+  if (!is_connection_request(packet)) return 0;
   const struct ServiceFault* fault = bpf_map_lookup_elem(&service_faults, &service->id);
   if (!fault) return 0;
   const __u64 crash_time_ns = fault->crash_time_ns;
@@ -164,7 +171,7 @@ static __noinline int enforce_policy(const struct Service* service, struct __sk_
   struct ServiceCounters* counters = &service->control->counters;
   const enum Admission admission = admit_packet(service, skb, packet);
   if (!is_enforced(service)) {
-    if (admission == kHold && !(packet->tcp_flags & kTcpReset))
+    if (admission == kHold && !(packet->tcp_flags & (kTcpSyn | kTcpReset)))
       __sync_fetch_and_add(&counters->would_hold_count, 1);
     return 1;
   }
@@ -250,17 +257,15 @@ int capture_output(struct __sk_buff* skb) {
   return kPassPacket;
 }
 
-// The first datagram is already input, and a crashed service's selector holds the first SYN.
-// Neither would reach filter_input, which corrects selectors.
+// A held first packet does not reach filter_input, which corrects selectors.
 static __always_inline int register_socket(struct bpf_sock* socket, const __u32* address) {
   const __u16 port = socket->src_port;
   const __u32 protocol = socket->protocol;
   if (protocol != kIpProtocolUdp && protocol != kIpProtocolTcp) return 1;
   // The hook cannot tell whether the kernel has chosen the port.
-  const int may_be_client = protocol == kIpProtocolUdp && port >= kFirstEphemeralPort;
-  const __u32 attachment_id = may_be_client ? 0 : find_binding_service(socket);
-  // A TCP socket of a service may yet become a client.
-  if (attachment_id ? protocol == kIpProtocolUdp : may_have_selector(port)) {
+  const __u32 attachment_id = find_binding_service(socket);
+  const int may_be_client = port >= kFirstEphemeralPort;
+  if (attachment_id ? !may_be_client : may_have_selector(port)) {
     correct_selector(make_selector_key(bpf_get_netns_cookie(socket), protocol, address, port),
                      attachment_id);
   }

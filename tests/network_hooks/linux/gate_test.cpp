@@ -19,7 +19,18 @@ class KernelGate : public KernelFixture {
     wait_for_counter(&GuardCounters::held_count, held_count + 1);
   }
 
+  // The gate is closed.
+  void expect_connection_waits_for_gate(const std::string& source_address = "") {
+    const std::uint64_t held_count = get_status().counters.held_count;
+    TestSocket client = connect_client(source_address);
+    wait_for_counter(&GuardCounters::held_count, held_count + 1);
+    EXPECT_FALSE(has_service_input());
+    open_gate();
+    expect_input_waits_for_gate({std::move(client), accept_from_guard()});
+  }
+
   void expect_input_waits_for_gate(TestConnection connection) {
+    close_gate();
     send_held_input(connection.client);
     EXPECT_FALSE(connection.service.has_input());
     open_gate();
@@ -34,10 +45,10 @@ class KernelGate : public KernelFixture {
   }
 };
 
-TEST_F(KernelGate, holds_input_but_not_handshakes_or_replies) {
+TEST_F(KernelGate, holds_input_but_not_replies) {
   start_attached_service();
-  close_gate();
   TestConnection connection = open_connection();
+  close_gate();
   send_held_input(connection.client);
   const Bytes download(1 << 20, 'x');
   for (int count = 0; count < 16; ++count) {
@@ -52,12 +63,12 @@ TEST_F(KernelGate, holds_input_but_not_handshakes_or_replies) {
 
 TEST_F(KernelGate, delivers_held_input_before_its_clients_reset) {
   start_attached_service();
-  close_gate();
   TestConnection idle = open_connection();
+  TestConnection connection = open_connection();
+  close_gate();
   enable_reset_on_close(idle.client.get_descriptor());
   idle.client.close();
   EXPECT_EQ(idle.service.receive_until_end(), "<reset>");
-  TestConnection connection = open_connection();
   send_held_input(connection.client);
   enable_reset_on_close(connection.client.get_descriptor());
   connection.client.close();
@@ -67,13 +78,24 @@ TEST_F(KernelGate, delivers_held_input_before_its_clients_reset) {
   EXPECT_EQ(connection.service.receive_until_end(), "held\n<reset>");
 }
 
+TEST_F(KernelGate, keeps_a_new_connection_across_a_restart_during_the_closure) {
+  start_attached_service();
+  close_gate();
+  TestSocket client = connect_client();
+  wait_for_counter(&GuardCounters::held_count);
+  stop_service();
+  start_service();
+  open_gate();
+  TestConnection{std::move(client), accept_from_guard()}.exchange_messages();
+}
+
 TEST_F(KernelGate, holds_ipv6_and_ipv4_clients_of_a_wildcard) {
   settings_.listen.address = "::";
   start_attached_service();
   for (const char* address : {"::1", "127.0.0.7"}) {
     settings_.listen.address = address;
     close_gate();
-    expect_input_waits_for_gate(open_connection());
+    expect_connection_waits_for_gate();
   }
 }
 
@@ -100,10 +122,10 @@ TEST_F(KernelGate, closes_at_the_deadline_while_no_process_runs) {
 
 TEST_F(KernelGate, starts_closed_and_survives_a_firewall_flush) {
   start_service();
+  TestConnection connection = open_connection();
   require_value(testbed_.hooks_->attach_service(kServiceId, attachment_.cgroup_directory));
   FileDescriptor channel = require_value(hooks_->attach_service(attachment_));
   run_shell("nft flush ruleset");
-  TestConnection connection = open_connection();
   connection.client.send_bytes("held\n");
   create_agent();
   require_value(configure_guard({settings_}));
@@ -137,7 +159,7 @@ TEST_F(KernelGate, serves_exempt_networks_and_refuses_clients_outside_allow) {
   start_attached_service();
   close_gate();
   open_connection("127.0.1.127").exchange_messages();
-  expect_input_waits_for_gate(open_connection("127.0.1.128"));
+  expect_connection_waits_for_gate("127.0.1.128");
   const TestSocket client = connect_client("127.0.2.1");
   wait_for_counter(&GuardCounters::denied_count);
   EXPECT_FALSE(has_service_input());
@@ -168,8 +190,8 @@ TEST_F(KernelGate, never_holds_the_services_own_clients_or_outgoing_connections)
 
 TEST_F(KernelGate, ignores_a_mark_that_a_client_sets) {
   start_attached_service();
-  close_gate();
   TestConnection connection = open_connection();
+  close_gate();
   const std::uint32_t mark = UINT32_MAX;
   ASSERT_EQ(setsockopt(connection.client.get_descriptor(), SOL_SOCKET, SO_MARK, &mark, 4), 0);
   expect_input_waits_for_gate(std::move(connection));
@@ -206,7 +228,7 @@ TEST_F(KernelGate, holds_ports_that_open_later_in_a_new_cgroup) {
   close_gate();
   settings_.listen.port = kPort + 1;
   service_socket_ = open_service_socket(Protocol::Tcp, settings_.listen);
-  expect_input_waits_for_gate(open_connection());
+  expect_connection_waits_for_gate();
   close_gate();
   use_udp();
   service_socket_ = open_service_socket(Protocol::Udp, settings_.listen);
@@ -227,7 +249,7 @@ TEST_F(KernelGate, holds_input_for_an_activated_socket) {
   open_connection().exchange_messages("captured\n");
   EXPECT_FALSE(find_session("captured\n").messages.empty());
   close_gate();
-  expect_input_waits_for_gate(open_connection());
+  expect_connection_waits_for_gate();
   close_gate();
   connection.client.send_bytes("held\n");
   open_gate();
@@ -245,8 +267,8 @@ TEST_F(KernelGate, follows_the_service_into_its_own_network_namespace) {
   ASSERT_TRUE(wait_until([] {
     return !require_value(read_file("/proc/thread-self/net/netfilter/nfnetlink_queue")).empty();
   }));
-  close_gate();
   TestConnection connection = open_connection();
+  close_gate();
   connection.client.send_bytes("held\n");
   wait_for_counter(&GuardCounters::held_count);
   // The same port of another namespace is not the service's.
@@ -312,7 +334,7 @@ TEST_F(KernelGate, serves_a_listener_that_is_bound_to_an_interface) {
   attach_service();
   crash_process();  // Of a worker: the listener stays.
   close_gate();
-  expect_input_waits_for_gate(open_connection());
+  expect_connection_waits_for_gate();
   add_exact_filter({"EXPLOIT\n"});
   TestConnection connection = open_connection();
   connection.exchange_messages("TRIG");
@@ -413,7 +435,7 @@ TEST_F(KernelGate, reports_detached_hooks_and_an_ended_loader) {
   load_hooks();
   connect_guard();
   close_gate();
-  expect_input_waits_for_gate(open_connection());
+  expect_connection_waits_for_gate();
 }
 
 TEST_F(KernelGate, needs_at_most_a_quarter_of_the_verifiers_instruction_limit) {
@@ -438,7 +460,7 @@ TEST_F(KernelGate, leaves_the_guard_of_a_root_agent_unable_to_change_the_firewal
       std::stoull(status.substr(status.find("CapPrm:") + 7), nullptr, 16);
   EXPECT_EQ(capabilities & CAP_TO_MASK(CAP_NET_ADMIN), 0U);
   close_gate();
-  expect_input_waits_for_gate(open_connection());
+  expect_connection_waits_for_gate();
 }
 
 TEST_F(KernelGate, coexists_with_the_hooks_of_another_loader) {
@@ -448,10 +470,10 @@ TEST_F(KernelGate, coexists_with_the_hooks_of_another_loader) {
   const FileDescriptor other_channel = require_value(other_hooks->attach_service(attachment_));
   start_attached_service();
   close_gate();
-  expect_input_waits_for_gate(open_connection());
+  expect_connection_waits_for_gate();
   NetworkHooks::unload(other_directory);
   close_gate();
-  expect_input_waits_for_gate(open_connection());
+  expect_connection_waits_for_gate();
 }
 
 }  // namespace

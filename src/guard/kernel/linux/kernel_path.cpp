@@ -9,6 +9,10 @@
 namespace tocsin {
 namespace {
 
+bool is_bare_syn(const PacketHeader& header) {
+  return (header.tcp_flags & kTcpSyn) != 0 && header.payload_length == 0;
+}
+
 // What exists once the loader has supplied the service's memory.
 class Attachment {
  public:
@@ -46,13 +50,12 @@ class Attachment {
   void handle_packet(QueuedPacket packet, std::optional<ByteView> payload) {
     const PacketHeader& header = packet.get_header();
     if ((header.tcp_flags & kTcpReset) != 0) return handle_reset(std::move(packet));
-    const bool is_syn = (header.tcp_flags & kTcpSyn) != 0;
-    if (is_syn && header.payload_length == 0) return holder_.hold_connection(std::move(packet));
     const Admission admission = admit_packet(header);
     if (admission == Admission::Hold) return holder_.hold_input(std::move(packet));
+    if (is_bare_syn(header)) return holder_.hold_connection(std::move(packet));
     if (admission == Admission::Serve) return packet.accept();
     // After TCP Fast Open has failed, the client sends its data again behind the handshake.
-    if (!payload || is_syn) return;
+    if (!payload || (header.tcp_flags & kTcpSyn) != 0) return;
     // TCP removes an urgent byte from the stream, which no replay does. So it is unscreened input.
     if ((header.tcp_flags & kTcpUrgent) != 0) {
       if (!service_.screening.get_policy().is_covered) return;
@@ -106,7 +109,8 @@ class Attachment {
     if (admission == Admission::Hold) return admission;
     if (!find_screened_listener(header))
       return admission == Admission::Screen ? Admission::Hold : Admission::Serve;
-    if (admission == Admission::Serve && service_.filters.empty()) return admission;
+    if (is_bare_syn(header) || (admission == Admission::Serve && service_.filters.empty()))
+      return Admission::Serve;
     return service_.has_backend() ? Admission::Screen : Admission::Hold;
   }
 
