@@ -388,6 +388,7 @@ TEST_F(KernelGate, reports_a_loader_that_has_stopped_reading) {
     const std::size_t length =
         receive_some_with_descriptors(source, buffer, received, false).value();
     std::vector<int> descriptors;
+    descriptors.reserve(received.size());
     for (const FileDescriptor& descriptor : received) descriptors.push_back(descriptor.get());
     ASSERT_TRUE(send_some_with_descriptors(destination, {buffer.data(), length}, descriptors));
   }
