@@ -42,6 +42,7 @@ Wrong guesses, each found by a test:
   The tracer had hidden that in the other languages.
 - *The proven first command identifies the bug's calls.* One function can build several. A script that adds programs to any cleared one now has a high risk too.
 - *Only programs matter.* `x > FILE` writes a file without one, so redirections are part of a call's signature.
+- *An injection keeps the first command.* `echo () { x; }` turns it into a function name. That variant had a low risk, and ran when a loaded host's review exceeded 2 s.
 - *Every name has a letter to change.* `/??/?` has none.
 - *Replicas need no shell, because they skip it.* Go's `exec.Command("sh")` looks it up first, and gave no alert.
 
@@ -49,6 +50,7 @@ Wrong guesses, each found by a test:
 
 - **Traces.** The first version traced each reviewed call, and screening each new program list. On Node each took 3 to 8 s, and the service fell to 1 request/s.
   Such traces now stop at 300,000 instructions unless the alert itself needed one. The slowest request fell from 13.3 s to 0.8 s.
+- **Priority.** At the background priority of other screening jobs, the first request after an alert waited 0.7 to 1.5 s on a busy host; at the normal one, 0.05 s. The table below precedes this fix.
 - **Floods.** Screening sheds input that fails alone in a replica, and replicas no longer have the check. Beside 1,000 variants/s from other addresses,
   87 and 154 of 300 benign sessions of `spooler` timed out, against none with 0.5.0. Shedding every new program list in a flood reset 41 benign sessions,
   probably because each new filter had emptied the permitted lists. Now those stay, and a new list counts as a failure only in a probable exploit: 0 and 0 timeouts.

@@ -142,7 +142,8 @@ void ProtectedService::install_filter(Proof proof, Filter filter) {
   const bool is_new_bug =
       !catalog_.get_records().contains(compute_bug_id(bug.type, bug.code_location));
   if (detector_ && has_call_check(filter.execution))
-    filter.execution.call_profile.earlier_signatures = detector_->list_earlier_signatures();
+    std::ranges::copy(detector_->list_earlier_signatures(),
+                      std::back_inserter(filter.execution.call_profile.earlier_signatures));
   last_filter_time_ = get_current_time();
   catalog_.install_filter(std::move(proof.alert), std::move(filter));
   if (!is_covered && is_new_bug) reverifier_.reset_backoff();

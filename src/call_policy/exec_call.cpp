@@ -37,8 +37,16 @@ std::uint64_t hash_exec_signature(ByteView signature) {
 bool matches_profile(const ExecCall& call, const CallProfile& profile) {
   const std::vector<std::string> programs = list_program_file_names(call);
   const std::vector<std::string>& leading = profile.leading_programs;
-  return programs.size() > leading.size() && programs != profile.service_programs &&
-         std::equal(leading.begin(), leading.end(), programs.begin());
+  if (programs == profile.service_programs || programs == leading) return false;
+  if (programs.size() > leading.size() &&
+      std::equal(leading.begin(), leading.end(), programs.begin()))
+    return true;
+  // "()" turns the first command into the name of a function, which is no program.
+  if (leading.size() < 2 || programs.empty() || programs.front() != leading.front() ||
+      call.arguments.empty())
+    return false;
+  const std::string_view script = call.arguments.back();
+  return get_program_file_name(script.substr(0, script.find_first_of(" \t("))) == leading[1];
 }
 
 ExecCall remove_search_directory(ExecCall call, std::string_view search_path) {

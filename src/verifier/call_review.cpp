@@ -5,6 +5,7 @@
 #include <span>
 
 #include "verifier/encoding_models.h"
+#include "verifier/session_input.h"
 
 namespace tocsin {
 namespace {
@@ -265,6 +266,33 @@ bool is_same_call(const ObservedExec& observed, const ExecCall& call, const Call
           remove_search_directory(to_exec_call(observed), policy.search_path) == call);
 }
 
+// An overflow replaces a command of the service. Returns the signature of the call that the input
+// makes once it ends before the name, unless the exploit runs the same programs.
+std::optional<std::uint64_t> find_replaced_signature(Replayer& replayer, ReplayScript script,
+                                                     const Proof& proof) {
+  constexpr std::size_t kFillerBytes = 8;
+  const InputLocation location = to_input_location(script.messages, proof.range);
+  if (!script.layout.bindings.empty() || location.offset < 2 * kFillerBytes) return std::nullopt;
+  Bytes& message = script.messages.at(location.message_index);
+  std::size_t end = std::min<std::size_t>(location.offset + location.length, message.size());
+  while (end < message.size() && is_word_character(message[end])) ++end;
+  message.erase(location.offset - kFillerBytes, end - location.offset + kFillerBytes);
+  const Result<ReplayOutcome> outcome = replayer.replay_script(script);
+  if (!outcome) return std::nullopt;
+  for (const ObservedExec& call : outcome->exec_calls) {
+    const std::vector<SourceText> names = find_program_names(call.path, call.arguments);
+    const auto is_client_name = [&](const SourceText& name) {
+      const std::string_view file_name = get_program_file_name(name.text);
+      return file_name.empty() || file_name == proof.program->original_file_name ||
+             contains_encoded_name(message, file_name);
+    };
+    if (call.code_location == proof.program->call.code_location && !names.empty() &&
+        std::ranges::none_of(std::span(names).subspan(names.size() > 1 ? 1 : 0), is_client_name))
+      return hash_exec_signature(to_exec_call(call));
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 Result<CallReview> review_call(Replayer& replayer, const ReplayScript& script, const ExecCall& call,
@@ -336,6 +364,8 @@ CallProfile derive_call_profile(Replayer& replayer, const ReplayScript& challeng
   }
   if (profile.leading_programs.size() >= 2) return profile;
   profile.service_programs.clear();
+  if (const auto signature = find_replaced_signature(replayer, challenge, proof))
+    profile.earlier_signatures.push_back(*signature);
   // The script starts with the space that follows the missing name, which the client has not sent.
   const std::string& script =
       program.call.arguments.empty() ? program.call.path : program.call.arguments.back();

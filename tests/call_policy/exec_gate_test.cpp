@@ -149,8 +149,8 @@ TEST(ExecAllowlistTest, keeps_every_cleared_call_of_random_arguments) {
 
 TEST(CallProfileTest, matches_the_calls_that_an_injection_can_produce) {
   const CallProfile profile{{"sh", "echo"}, {"sh", "echo", "wc"}};
-  for (const char* const script :
-       {"echo a; marker | wc", "echo $(marker) | wc", "echo `a` #", "echo a >b | wc"})
+  for (const char* const script : {"echo a; marker | wc", "echo $(marker) | wc", "echo `a` #",
+                                   "echo a >b | wc", "echo () { a; }; echo"})
     EXPECT_TRUE(matches_profile(make_shell_call(script), profile)) << script;
   for (const char* const script : {"echo a | wc", "echo a", "date | wc"})
     EXPECT_FALSE(matches_profile(make_shell_call(script), profile)) << script;
