@@ -89,10 +89,15 @@ bool is_injected_name(const Bytes& flat_call, const std::vector<SourceText>& nam
                       const SourceText& name, const Bytes& input) {
   constexpr ByteView kOperators(";&|\n(`\0", 7);
   const std::size_t offset = flat_call.find_last_of(kOperators, name.offsets.front());
+  const auto holds_operator_and_name = [&](ByteView text) {
+    return !find_encoded_bytes(text, flat_call, offset, name.offsets.back() + 1 - offset).empty();
+  };
+  Bytes form_input = input;  // An HTML form writes a space as '+'.
+  std::ranges::replace(form_input, '+', ' ');
   return offset != Bytes::npos && flat_call[offset] != '\0' &&
          std::any_of(names.begin() + 1, names.end(),
                      [&](const SourceText& other) { return other.offsets.front() < offset; }) &&
-         !find_encoded_bytes(input, flat_call, offset, name.offsets.back() + 1 - offset).empty();
+         (holds_operator_and_name(input) || holds_operator_and_name(form_input));
 }
 
 // Returns the directory that precedes the name, with a final slash, if execve supplies one.

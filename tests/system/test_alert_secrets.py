@@ -76,6 +76,14 @@ def test_alert_omits_the_password_of_another_client(start_hosts, password):
     wait_for_coverage(receiver)
 
 
+def test_injection_through_a_form_gets_a_placeholder(start_hosts):
+    accounts = [b"password " + PASSWORD, b"password another7dummy7value"]
+    origin, receiver = start_hosts("password_login.c", accounts)
+    run_session(origin.port, b"LOGIN " + PASSWORD, b"label=box%3B+inertmissingtool")
+    assert PASSWORD not in export_raised_alert(origin)
+    wait_for_coverage(receiver)
+
+
 def test_alert_omits_every_value_that_the_proof_does_not_need(start_hosts):
     (origin,) = start_hosts("password_login.c", [b"password " + PASSWORD])
     values = [b"x-%d-y" % (number * 37 + 22) for number in range(40)]

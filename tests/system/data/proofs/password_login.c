@@ -1,5 +1,5 @@
-// A login on the same connection opens a stack overflow. DATA_PATH holds "password VALUE", or with
-// IS_HASHED "digest NUMBER".
+// A login on the same connection opens a stack overflow and an injection. DATA_PATH holds
+// "password VALUE", or with IS_HASHED "digest NUMBER".
 #include "../checks/serial_main.h"
 
 static int is_password(const char* text) {
@@ -22,11 +22,22 @@ NOINLINE static void copy_label(const char* text) {
   __asm__ volatile("" : : "r"(label) : "memory");
 }
 
+NOINLINE static void print_form_value(const char* text) {
+  char command[256] = "echo ";
+  for (size_t length = strlen(command); *text && length + 1 < sizeof command; ++text, ++length) {
+    command[length] = *text == '+' ? ' ' : *text;
+    if (*text == '%' && sscanf(text + 1, "%2hhx", (unsigned char*)command + length) == 1) text += 2;
+  }
+  if (system(command) < 0) abort(); /* Planted bug: no quoting. */
+}
+
 static void handle_request(int connection, const char* line, int length) {
   static int authenticated_connection = -1;
   char password[64];
   if (sscanf(line, "LOGIN %63s", password) == 1) {
     authenticated_connection = is_password(password) ? connection : -1;
+  } else if (connection == authenticated_connection && strncmp(line, "label=", 6) == 0) {
+    print_form_value(line + 6);
   } else if (connection == authenticated_connection) {
     copy_label(line);
   }
