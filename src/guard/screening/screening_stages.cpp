@@ -432,8 +432,13 @@ void ScreeningPipeline::handle_violation(ScreeningJob& job, const ScreeningVerdi
   if (!job.has_failed_alone && is_failure_exact(job)) record_exploit(job.entry.client);
   // The history alone can commit a violation: a UDP flow outlives an exploit that it has delivered,
   // and joining the head and tail of a benign session can form one.
+  // The archive has no such gap, and its run has shown that this input starts a new program.
+  const bool is_call_confirmed = job.protocol == Protocol::Tcp && uses_archive(job) &&
+                                 job.is_run_inexact && is_failure_exact(job) &&
+                                 !job.exec_signatures.empty();
   const bool can_history_violate =
-      job.scope.has_history && job.frame_index > 0 && !job.input.messages.empty() &&
+      !is_call_confirmed && job.scope.has_history && job.frame_index > 0 &&
+      !job.input.messages.empty() &&
       (job.protocol == Protocol::Udp || job.session->record.is_truncated());
   if (can_history_violate) return enter_stage(job, ScreeningStage::HistoryClassification);
   block_if_exact(job);
