@@ -2,7 +2,7 @@
 
 A scenario exits with 0 if its promise holds, 1 if the bug shows and 2 if its set-up failed. Run one
 alone from the root of the checkout; `--control` leaves its trigger out. Some bugs are races or need
-an overload, so a promise counts as kept only if it holds on each of CORE_COUNTS.
+an overload, so a promise counts as kept only if it holds beside each of BUSY_PROCESS_COUNTS.
 """
 
 import contextlib
@@ -20,7 +20,8 @@ SCENARIO_DIRECTORY = Path(__file__).with_name("scenarios")
 SCENARIO_NAMES = sorted(
     path.stem for path in SCENARIO_DIRECTORY.glob("*.py") if not path.stem.endswith("_common")
 )
-CORE_COUNTS = (4, 2, 1, 1)
+CORE_COUNT = 4
+BUSY_PROCESS_COUNTS = (0, 0, 4, 8, 16)
 TIMEOUT_SECONDS = 300
 NAMESPACE_SETUP = (
     "ip link set lo up && mkdir -p /run/tocsin && mount -t tmpfs -o mode=755 tmpfs /run/tocsin"
@@ -28,15 +29,26 @@ NAMESPACE_SETUP = (
 )
 
 
-def select_cores(core_count):
+def select_cores():
     """Return cores that no other worker of pytest-xdist uses."""
     cores = sorted(os.sched_getaffinity(0))
-    worker_index = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
-    return ",".join(map(str, (cores[max(CORE_COUNTS) * worker_index :] or cores)[:core_count]))
+    offset = CORE_COUNT * int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
+    return ",".join(map(str, cores[offset : offset + CORE_COUNT] or cores))
 
 
-def run_scenario(name, core_count, log_path):
-    command = ["taskset", "-c", select_cores(core_count), "unshare", "--net", "--mount"]
+@contextlib.contextmanager
+def run_busy_processes(count):
+    command = ["setpriv", "--pdeathsig=KILL", "taskset", "-c", select_cores()]
+    command += ["sh", "-c", "while :; do :; done"]
+    with contextlib.ExitStack() as stack:
+        for _ in range(count):
+            process = subprocess.Popen(command, start_new_session=True)
+            stack.callback(stack.enter_context(process).kill)
+        yield
+
+
+def run_scenario(name, log_path):
+    command = ["taskset", "-c", select_cores(), "unshare", "--net", "--mount"]
     command += ["sh", "-c", NAMESPACE_SETUP, "sh", sys.executable, "-B"]
     with log_path.open("wb") as log:
         process = subprocess.Popen(
@@ -53,7 +65,7 @@ def run_scenario(name, core_count, log_path):
         os.killpg(process.pid, signal.SIGKILL)
     output = log_path.read_text(errors="replace")[-2000:]
     if process.wait() not in (0, 1):
-        raise RuntimeError(f"the set-up failed with core_count={core_count}: {output}")
+        raise RuntimeError(f"the set-up failed: {output}")
     assert process.returncode == 0, output
 
 
@@ -61,5 +73,6 @@ def run_scenario(name, core_count, log_path):
 @pytest.mark.xfail(raises=AssertionError, reason="see Known issues in README.md")
 @pytest.mark.parametrize("name", SCENARIO_NAMES)
 def test_promise_holds(name, tmp_path):
-    for core_count in CORE_COUNTS:
-        run_scenario(name, core_count, tmp_path / "output.log")
+    for count in BUSY_PROCESS_COUNTS:
+        with run_busy_processes(count):
+            run_scenario(name, tmp_path / f"output-{count}.log")
