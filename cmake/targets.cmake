@@ -149,7 +149,9 @@ function(tocsin_add_kernel_program target source)
     COMMAND ${CLANG_PROGRAM} -target bpf -mcpu=v3 -O2 -g -Wall -Werror -D__TARGET_ARCH_x86
       -I${PROJECT_SOURCE_DIR}/src -idirafter /usr/include/${CMAKE_LIBRARY_ARCHITECTURE}
       -MD -MF ${object}.d -MT ${skeleton} -c ${source} -o ${object}
-    COMMAND ${BPFTOOL_PROGRAM} gen skeleton ${object} name ${name}_bpf > ${skeleton})
+    COMMAND ${BPFTOOL_PROGRAM} gen skeleton ${object} name ${name}_bpf > ${skeleton}
+    # The analyzer cannot see that libbpf frees what the skeleton allocates.
+    COMMAND sed -i -e "1i // NOLINTBEGIN" -e "$a // NOLINTEND" ${skeleton} VERBATIM)
   add_custom_target(generate_${name}_skeleton DEPENDS ${skeleton})
   add_dependencies(tocsin_generated_headers generate_${name}_skeleton)
   add_dependencies(${target} generate_${name}_skeleton)

@@ -101,6 +101,7 @@ void add_verdict_details(const Agent& agent, std::size_t max_bytes,
     const fleet_wire::ServiceReport summary = entry;
     entry.set_package_version(ledger.get_package_version());
     const auto& alerts = ledger.get_entries();
+    // NOLINTNEXTLINE(modernize-loop-convert): clang 14 cannot compile the views of libstdc++.
     for (auto alert = alerts.rbegin(); alert != alerts.rend(); ++alert) {
       const fleet_wire::AlertState state = ledger.get_state(*alert);
       if (state == fleet_wire::UNVERIFIABLE && entry.gap().empty())

@@ -63,7 +63,6 @@ Result<FileDescriptor> create_service_memory(std::uint32_t main_block_count, boo
 
 }  // namespace
 
-// NOLINTBEGIN(clang-analyzer-unix.Malloc): the generated code frees through libbpf.
 Result<KernelPrograms::Skeleton> KernelPrograms::open_skeleton(const Path& pin_directory) {
   const bpf_object_open_opts options{.sz = sizeof(options), .pin_root_path = pin_directory.c_str()};
   network_hooks_bpf* skeleton = network_hooks_bpf__open_opts(&options);
@@ -94,7 +93,6 @@ Result<std::unique_ptr<KernelPrograms>> KernelPrograms::load(const Path& pin_dir
   TOCSIN_RETURN_IF_ERROR(programs->attach_programs());
   return programs;
 }
-// NOLINTEND(clang-analyzer-unix.Malloc)
 
 // A link coexists with the programs of other software, and only its holder can replace it.
 Result<> KernelPrograms::attach_programs() {

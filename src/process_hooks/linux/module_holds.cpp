@@ -68,7 +68,6 @@ Result<> attach_program(const Path& pin_directory) {
 Result<> ModuleHolds::load(const Path& pin_directory) {
   const bpf_object_open_opts options{.sz = sizeof(options), .pin_root_path = pin_directory.c_str()};
   const std::unique_ptr<module_holds_bpf, decltype(&module_holds_bpf__destroy)> skeleton(
-      // NOLINTNEXTLINE(clang-analyzer-unix.Malloc): the generated code frees through libbpf.
       module_holds_bpf__open_opts(&options), &module_holds_bpf__destroy);
   if (!skeleton || module_holds_bpf__load(skeleton.get()) != 0)
     return make_system_error("cannot load a program for hook=tp_btf/sys_exit");

@@ -25,7 +25,6 @@ using Skeleton = std::unique_ptr<process_hooks_bpf, decltype(&process_hooks_bpf_
 
 Result<Skeleton> open_skeleton(const Path& pin_directory) {
   const bpf_object_open_opts options{.sz = sizeof(options), .pin_root_path = pin_directory.c_str()};
-  // NOLINTNEXTLINE(clang-analyzer-unix.Malloc): the generated code frees through libbpf.
   Skeleton skeleton(process_hooks_bpf__open_opts(&options), &process_hooks_bpf__destroy);
   if (!skeleton) return make_system_error("cannot open the process hooks");
   return skeleton;
