@@ -89,11 +89,7 @@ class CandidateAnalysis {
       }
     }
     if (!proof) {
-      if (hides_live_program(observation)) audit_candidate(index, observation, result);
-      result.permitted_exec_signatures.insert(result.permitted_exec_signatures.end(),
-                                              signatures.begin(), signatures.end());
-      result.explained_event_count += signatures.size();
-      result.has_reproduced_crash |= observation.outcome.signal_number != 0;
+      record_unproven_candidate(index, observation, signatures, result);
       return {};
     }
     ++result.explained_event_count;
@@ -112,6 +108,15 @@ class CandidateAnalysis {
   [[nodiscard]] ReplayScript take_proven_script() { return std::move(proven_script_); }
 
  private:
+  void record_unproven_candidate(std::size_t index, const Observation& observation,
+                                 const std::set<Bytes>& signatures, AnalysisResult& result) {
+    if (hides_live_program(observation)) audit_candidate(index, observation, result);
+    result.permitted_exec_signatures.insert(result.permitted_exec_signatures.end(),
+                                            signatures.begin(), signatures.end());
+    result.explained_event_count += signatures.size();
+    result.has_reproduced_crash |= observation.outcome.signal_number != 0;
+  }
+
   // Whether the live service has crashed without a reply or after the replica's, or has run the
   // candidate's program.
   [[nodiscard]] bool is_confirmed_live(const ReplayScript& recorded,

@@ -93,7 +93,9 @@ def test_attached_service_has_the_same_check(start_hosts, tmp_path, language):
 def test_filter_of_version_0_5_0_protects(start_hosts, tmp_path, monkeypatch, language):
     with monkeypatch.context() as patch:
         patch.setattr(cluster_module, "TOCSIN", get_release_directory("0.5.0") / "tocsin")
-        (host,) = start_hosts(build_service(language, tmp_path))
+        # Go looks the shell up first, and a replica of 0.5.0 has one only if it is listed.
+        settings = {**build_service(language, tmp_path), "replica": {"files": ["/usr/bin/sh"]}}
+        (host,) = start_hosts(settings)
         send_trigger(host, b"LABEL box; inertmissingtool")
         host.wait_for_filter_count(1)
         host.stop()
