@@ -43,17 +43,20 @@ An unprivileged process cannot raise a nice value again, so the agent sets a wor
 
 ## The drill with 1,000 hosts, 30% hostile and 2,000 variants
 
-Idle machine, proxy data path, new seeds. The first two rows alternated. The others alternated in a later run, which also had other changes.
+Idle machine, proxy data path, new seeds. The first two rows alternated, and so did the next three. Each later run also had changes to other modules.
 
 | Version | Last host in ms, idle cores | Beside a busy process on each core | Longest benign session beside them, s | Failed drills |
 |---|---|---|---|---|
 | 0.5.0 | 3,314, 2,290, 2,046 | 4,313, 3,059, 2,880 | 19, 10, 14 | 5 of 6; four had closures |
-| Priorities; screeners start at nice 5 | 710, 1,888, 547 | 2,962, 554, 834 | 19, 4.6, 13 | 1 of 6: three benign timeouts |
-| Screeners mount at nice -10 (chosen) | | 1,357, 1,334, 1,560 | 6.6, 13, 7.2 | 0 of 3 |
+| Priorities; screeners start at nice 5 (chosen) | 710, 1,888, 547 | 2,962, 554, 834 | 19, 4.6, 13 | 1 of 6: three benign timeouts |
+| Screeners mount at nice -10 | | 1,357, 1,334, 1,560 | 6.6, 13, 7.2 | 0 of 3 |
 | The same, after a random delay of up to 1.5 s | | 2,578, 1,747, 2,261 | 20, 6.6, 11 | 1 of 3: 19 closures |
 | That delay, and mounts at nice 0 | | 1,507, 1,748, 2,338 | 5.0, 10, 13 | 0 of 3 |
+| Screeners mount at nice -10, at 77289520 | 2,876, 2,320, 2,408, 2,543 | 2,612, 4,418, 2,565, 2,266 | 8.4, 18, 15, 20 | 2 of 8: six closures; two benign timeouts |
 
-Priorities give the gain. The third row has the best worst case, but three runs do not separate it from the second. Deferring screener starts past the flood
+Priorities give the gain. Mounting at nice -10 was reverted: it did not shorten the benign sessions, and its drills were slower, although other changes may be the cause.
+Three later pairs of drills without it each exceeded a limit of 170 s (earlier pairs took 116 to 147 s) and gave no figures; the virtual CPUs waited 25 to 111 s for their host.
+So the goal of 20 drills within 3 s without a failure is not met. Deferring screener starts past the flood
 was a wrong guess, and was removed. So was PID exhaustion: the machine peaked at 22,400 tasks of 32,768.
 The long benign sessions remain. The suspected cause, not traced, is that two further screeners on each attacked host take the machine's mount lock about 50 times each.
 Sharing one screener among the three pools would remove those starts.
