@@ -26,6 +26,9 @@ File times come from the coarse clock, so a file that is written within a tick o
 waits for the next tick before an operator's start, 4 ms at most here. The observer knows a process's start only to 10 ms,
 so it also compares the newest libraries with those that its own replica extracts.
 
+A clock that had been set back made recent files look newer than the start, so the build changed with the clock, and the promise check saw
+filters derived again. A file whose birth time is in the future now counts as installed. One that the restored clock passes during a start is still ambiguous.
+
 ## Extracted libraries
 
 Two earlier attempts were undone. Leaving the name out of the build ID kept the build, but the restarted service had no

@@ -27,6 +27,30 @@ void add_source(fleet_wire::BugReport& bug, const std::string& address, std::uin
   source.set_first_time(time);
 }
 
+void record_filter_event(fleet_wire::BugReport& bug, const nlohmann::json& event,
+                         std::uint64_t time) {
+  const std::string name = event.at("event");
+  if (name == "alert_raised" || name == "alert_verified") {
+    bug.set_is_retired(false);
+    if (bug.proof_time() == 0) {
+      bug.set_proof_time(time);
+      bug.set_alert_id(decode_hex(event.value("alert_id", "")).value_or(""));
+      bug.set_type(event.value("type", ""));
+      bug.set_code_location(event.value("site", ""));
+    }
+  }
+  if (name == "filter_retired" || name == "filter_restored" || name == "filter_saved")
+    bug.set_is_retired(name == "filter_retired");
+  // A crash of the agent may have lost the earlier events, whose times are at most this one's.
+  if (name == "filter_retired") {
+    if (bug.alert_id().empty())
+      bug.set_alert_id(decode_hex(event.value("alert_id", "")).value_or(""));
+    if (bug.proof_time() == 0) bug.set_proof_time(time);
+    if (bug.save_time() == 0) bug.set_save_time(time);
+  }
+  if (name == "filter_saved" && bug.save_time() == 0) bug.set_save_time(time);
+}
+
 }  // namespace
 
 IncidentHistory::IncidentHistory(asio::io_context& io_context, Path path, BackgroundWriter& writer)
@@ -131,25 +155,7 @@ void IncidentHistory::add_event(const nlohmann::json& event) {
   const std::string name = event.at("event");
   const std::uint64_t time =
       std::max<std::int64_t>(event.at("time_unix_ns").get<std::int64_t>() / 1000, 1);
-  if (name == "alert_raised" || name == "alert_verified") {
-    bug.set_is_retired(false);
-    if (bug.proof_time() == 0) {
-      bug.set_proof_time(time);
-      bug.set_alert_id(decode_hex(event.value("alert_id", "")).value_or(""));
-      bug.set_type(event.value("type", ""));
-      bug.set_code_location(event.value("site", ""));
-    }
-  }
-  if (name == "filter_retired" || name == "filter_restored" || name == "filter_saved")
-    bug.set_is_retired(name == "filter_retired");
-  // A crash of the agent may have lost the earlier events, whose times are at most this one's.
-  if (name == "filter_retired") {
-    if (bug.alert_id().empty())
-      bug.set_alert_id(decode_hex(event.value("alert_id", "")).value_or(""));
-    if (bug.proof_time() == 0) bug.set_proof_time(time);
-    if (bug.save_time() == 0) bug.set_save_time(time);
-  }
-  if (name == "filter_saved" && bug.save_time() == 0) bug.set_save_time(time);
+  record_filter_event(bug, event, time);
   // The guard's event also counts the input from which screening raised an alert, and in observe
   // mode the input that reached a known bug.
   const std::uint64_t count =

@@ -3,6 +3,7 @@
 #include <sys/syscall.h>
 
 #include <algorithm>
+#include <csignal>
 
 #include "execution_filter/linux/runtime/interface.h"
 #include "platform/linux/process/process_control.h"
@@ -34,12 +35,13 @@ bool has_default_action(int task_id, int signal_number) {
   return (read_changed_signals(task_id) & get_signal_bit(signal_number)) == 0;
 }
 
-// A thread goes from the pending signal to its stop, so the reads have that order.
+// A thread goes from the pending signal to its stop, so the reads have that order. The stop at a
+// syscall or a ptrace event, such as the creation of a thread, has a greater si_code than any trap.
 std::set<int> list_trapping_threads(int process_id, std::uint64_t signal_bit) {
   std::set<int> task_ids = list_threads(process_id);
   std::erase_if(task_ids, [&](int task_id) {
     return (read_signal_set(task_id, "SigPnd") & signal_bit) == 0 &&
-           read_task_state(task_id) != 't';
+           (read_task_state(task_id) != 't' || read_signal_info(task_id).code > SI_KERNEL);
   });
   return task_ids;
 }

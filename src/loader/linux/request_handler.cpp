@@ -29,8 +29,9 @@ Result<> check_cgroup(const Path& directory, const Path& cgroup_root) {
     return make_error("cgroup=\"{}\" is not a cgroup v2 directory below {}", text,
                       cgroup_root.native());
   }
-  TOCSIN_ASSIGN_OR_RETURN(own_cgroup, find_own_cgroup());
-  if (is_at_or_below(own_cgroup, directory))
+  // A process outside the root of its cgroup namespace has no path, and is in no such cgroup.
+  if (const Result<Path> own_cgroup = find_own_cgroup();
+      own_cgroup && is_at_or_below(*own_cgroup, directory))
     return make_error("cgroup=\"{}\" contains the loader itself", text);
   return {};
 }

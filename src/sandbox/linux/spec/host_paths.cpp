@@ -8,6 +8,7 @@
 #include <array>
 
 #include "common/text.h"
+#include "platform/clock.h"
 #include "platform/linux/io/open_file.h"
 #include "sandbox/linux/confinement/replica_root.h"
 
@@ -133,8 +134,13 @@ bool is_installed_file(int descriptor, std::uint32_t user_id, std::int64_t start
   const auto is_earlier = [&](const timespec& time) {
     return time.tv_sec * kNanosecondsPerSecond + time.tv_nsec < start_time_ns;
   };
+  const std::int64_t creation_time_ns =
+      read_creation_time_ns(fmt::format("/proc/self/fd/{}", descriptor));
+  // No writer can choose the creation time, so a future one means that the clock has gone back
+  // since.
+  if (creation_time_ns > get_unix_time_ns() + kNanosecondsPerSecond) return true;
   // A writer can choose the modification time, and a rename or an unlink updates the change time.
-  if (read_creation_time_ns(fmt::format("/proc/self/fd/{}", descriptor)) < start_time_ns &&
+  if (creation_time_ns < start_time_ns &&
       (is_earlier(status.st_mtim) || is_earlier(status.st_ctim))) {
     return true;
   }
