@@ -35,6 +35,15 @@ and its first hit enables blocking. The cost is one restart or failed call on ea
 **A refutation needs an audit.** One more replay records what the service asks for in vain. The worker cannot see the host's files, so the agent tests
 the paths. Counting every failed lookup would have made each request for an absent web page unverifiable.
 
+**A proof needs one too.** A toy that overflows only without its file or back end got an enforced filter. No replay can supply the resource, so any such gap contains the bug.
+The audit runs between the verdict and the filter, and not for a proof that the live service has confirmed. It ignores refused system calls, from which runtimes fall back, and the files of
+the start: a Redis that has loaded its dump looks the same as that toy, and containment would cost it a restart. Counting every lookup contained three true alerts: OpenSSL loads
+`openssl.cnf` at its first use, Apache examines `/var/www`, and PostgreSQL looks for a cache that its seed data lacks. The audit replays the challenge, which crashes at the violation.
+A hijack that has only a watch as its proof runs on, and a file that it writes contains it. Counting `chmod` and `rename` at the start made Apache's forgeries unverifiable, by its temporary PID file.
+
+**The start is audited once,** while the build is recorded. It counts TCP connections, and data files that are looked up, listed or opened for update. System directories, scripts, programs and
+process ID, lock and log files do not count, nor does a directory with files of the build, which an interpreter lists.
+
 **Penalty and budget are separate.** Only a refutation throttles its sender. An unverifiable alert, or a proof of another bug than the claimed one, moves the
 sender to the shared budget of one check in 4 s.
 

@@ -135,8 +135,10 @@ void ProtectedService::publish_alert(const Proof& proof) {
 }
 
 void ProtectedService::install_filter(Proof proof, Filter filter) {
-  filter.reachability = proof.gap ? Reachability::Contained : Reachability::Confirmed;
-  filter.substitute = proof.gap ? describe_gap(*proof.gap) : "";
+  // The audit of a proof follows its verdict, so the filter may name a gap already.
+  if (proof.gap) filter.substitute = describe_gap(*proof.gap);
+  filter.reachability =
+      filter.substitute.empty() ? Reachability::Confirmed : Reachability::Contained;
   const Bug bug{filter.type, filter.code_location};
   const bool is_covered = filter.execution.covers_bug;
   const bool is_new_bug =

@@ -36,6 +36,8 @@ struct Proof {
   std::vector<ObservedExec> skipped_calls{};  // Those that precede it.
   std::optional<ReplicaGap> gap{};            // The substitute that the proof depends on.
   std::vector<BugId> alias_ids{};             // As in BugIdentity.
+  bool is_confirmed_live = false;             // As in ProofRequest.
+  bool has_placeholders = false;              // Its script holds passwords of this host.
 };
 
 struct ProofRequest {

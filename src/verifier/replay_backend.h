@@ -65,6 +65,12 @@ class ReplayBackend {
     TOCSIN_ASSIGN_OR_RETURN(paths, list_absent_paths(script, /*includes_mapped_files=*/false));
     return ReplayAudit{.library_paths = std::move(paths)};
   }
+  // Replays a proven script to find the files and back ends whose absence may cause its violation.
+  // A directory among the unknown paths counts only with a trailing slash.
+  [[nodiscard]] virtual ReplayAudit audit_proof(const ReplayScript& /*script*/,
+                                                const std::optional<SlotWatch>& /*watch*/) {
+    return {};
+  }
   // Whether the function of `caller` is certain to be the only one that calls that of `callee`.
   [[nodiscard]] virtual bool is_only_caller(const CallFrame& /*caller*/,
                                             const CallFrame& /*callee*/) {

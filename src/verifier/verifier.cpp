@@ -123,9 +123,10 @@ Result<Verification> verify_alert(Replayer& replayer, const Alert& alert, ClaimM
   if (!verification || !filled.has_placeholders) return verification;
   // Status and the event log show a gap, and a forger could make a password its name.
   CheckResult& result = verification->result;
-  if (result.gap) result.gap->name = "(withheld, because it may hold a password)";
+  if (result.gap) result.gap->name = kWithheldGapName;
   if (verification->proof) {
     verification->proof->gap = result.gap;
+    verification->proof->has_placeholders = true;
     result.description = describe_proof(*verification->proof);
   }
   if (result.verdict == Verdict::Verified) return verification;

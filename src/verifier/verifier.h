@@ -8,6 +8,8 @@
 // Verdicts on alerts and sessions. An error is the verdict Inconclusive.
 namespace tocsin {
 
+inline constexpr std::string_view kWithheldGapName = "(withheld, because it may hold a password)";
+
 struct Verification {
   CheckResult result;
   std::optional<Proof> proof;  // Set if the verdict is Verified.

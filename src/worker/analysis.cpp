@@ -64,7 +64,8 @@ class CandidateAnalysis {
                                                {}, known_bugs_));
       proof = std::move(other_proof);
     }
-    if (proof && is_confirmed_live(request_.candidates[index], observation)) proof->gap.reset();
+    const bool is_confirmed = is_confirmed_live(request_.candidates[index], observation);
+    if (proof && is_confirmed) proof->gap.reset();
     replayer_.get_backend().set_timer_skipping(false);
     const bool may_greeting_hide_event =
         observation.outcome.has_timer_after_greeting &&
@@ -96,9 +97,7 @@ class CandidateAnalysis {
     if (known_bugs_.contains(proof->bug)) {
       result.known_bug_matches.push_back({proof->bug, index});
     } else {
-      const bool is_contained = proof->gap.has_value();
-      result.finding = make_finding(std::move(observation), proof_.emplace(std::move(*proof)));
-      if (is_contained) result.finding->gap = proof_->gap;
+      result.finding = adopt_proof(std::move(observation), std::move(*proof), is_confirmed);
       result.finding->candidate_index = index;
     }
     return {};
@@ -115,6 +114,14 @@ class CandidateAnalysis {
                                             signatures.begin(), signatures.end());
     result.explained_event_count += signatures.size();
     result.has_reproduced_crash |= observation.outcome.signal_number != 0;
+  }
+
+  Finding adopt_proof(Observation observation, Proof proof, bool is_confirmed) {
+    const bool is_contained = proof.gap.has_value();
+    Finding finding = make_finding(std::move(observation), proof_.emplace(std::move(proof)));
+    if (is_contained) finding.gap = proof_->gap;
+    proof_->is_confirmed_live = is_confirmed;
+    return finding;
   }
 
   // Whether the live service has crashed without a reply or after the replica's, or has run the

@@ -22,6 +22,25 @@ void set_verdict(worker_protocol::Report& report, const CheckResult& result) {
   report.set_is_hardening_abort(result.is_hardening_abort);
 }
 
+void set_audit(worker_protocol::Report& report, const ReplayAudit& audit) {
+  if (audit.gap) *report.mutable_gap() = encode_gap(*audit.gap);
+  report.mutable_unknown_paths()->Add(audit.unknown_paths.begin(), audit.unknown_paths.end());
+}
+
+// The audit costs a replay, so a check that needs a filter makes it after the verdict.
+void audit_proof(ReplayBackend& backend, const ReplayScript& script, const Proof& proof,
+                 worker_protocol::Report& report) {
+  if (proof.gap || proof.is_confirmed_live) return;
+  // The challenge or the watch ends the replay at the violation, after which nothing counts.
+  ReplayAudit audit =
+      backend.audit_proof(proof.challenge.messages.empty() ? script : proof.challenge, proof.watch);
+  // Status and the event log show a gap, and a forger could make a password its name.
+  if (audit.gap && proof.has_placeholders) audit.gap->name = kWithheldGapName;
+  if (audit.gap && report.has_bug())
+    *report.mutable_description() += ", contained: " + describe_gap(*audit.gap);
+  set_audit(report, audit);
+}
+
 TracingPolicy get_tracing_policy(const worker_protocol::Job& job) {
   return job.traces_harmless_runs() ? TracingPolicy::WhenUnproven : TracingPolicy::WhenUndecided;
 }
@@ -82,7 +101,12 @@ Result<JobRunner::Report> JobRunner::run_check(const worker_protocol::Job& job) 
                                              audit.library_paths.end());
   verdict_report.mutable_unknown_paths()->Add(audit.unknown_paths.begin(),
                                               audit.unknown_paths.end());
-  if (!request.needs_filter() || !verification.proof) return verdict_report;
+  if (!verification.proof) return verdict_report;
+  if (!request.needs_filter()) {
+    audit_proof(replayer_.get_backend(), verification.observation.script, *verification.proof,
+                verdict_report);
+    return verdict_report;
+  }
   return send_verdict_and_make_filter(std::move(verdict_report), verification.observation.script,
                                       *verification.proof);
 }
@@ -93,6 +117,7 @@ JobRunner::Report JobRunner::send_verdict_and_make_filter(Report verdict_report,
   verdict_report.set_is_filter_pending(true);
   send_with_statistics(std::move(verdict_report));
   Report filter_report;
+  audit_proof(replayer_.get_backend(), script, proof, filter_report);
   const Filter filter = make_proof_filter(replayer_, script, proof);
   filter_report.set_filter(encode_filter(filter));
   // Only the files of the build can get checks.
@@ -151,9 +176,7 @@ Result<JobRunner::Report> JobRunner::run_analysis(const worker_protocol::Job& jo
     if (result.finding->gap) *report.mutable_gap() = encode_gap(*result.finding->gap);
     return send_verdict_and_make_filter(std::move(report), script, *proof);
   }
-  if (result.audit.gap) *report.mutable_gap() = encode_gap(*result.audit.gap);
-  report.mutable_unknown_paths()->Add(result.audit.unknown_paths.begin(),
-                                      result.audit.unknown_paths.end());
+  set_audit(report, result.audit);
   if (request.exec_signatures().empty() && request.event_count() > result.explained_event_count &&
       result.error.empty() && !result.has_reproduced_crash) {
     TOCSIN_ASSIGN_OR_RETURN(scripts, decode_scripts(request.candidates()));

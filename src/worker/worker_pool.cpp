@@ -1,6 +1,7 @@
 #include "worker/worker_pool.h"
 
 #include <algorithm>
+#include <filesystem>
 #include <thread>
 
 #include "verifier/replay_budget.h"
@@ -22,6 +23,16 @@ WorkerPoolOptions apply_defaults(WorkerPoolOptions options) {
   return options;
 }
 
+std::optional<ReplicaGap> find_proof_gap(WorkerReport& report) {
+  if (report.result.check.gap) return report.result.check.gap;
+  // A web server examines each directory above a requested path; see ReplayBackend::audit_proof.
+  std::erase_if(report.unknown_paths, [](const std::filesystem::path& path) {
+    std::error_code error;
+    return path.has_filename() && is_directory(path, error);
+  });
+  return find_host_file(report.unknown_paths);
+}
+
 // A proof whose filter is the job's second report.
 struct PendingFilter {
   Bug bug;
@@ -30,7 +41,10 @@ struct PendingFilter {
   [[nodiscard]] Filter take_filter(WorkerReport& report) const {
     const bool is_usable = report.filter && report.filter->type == bug.type &&
                            report.filter->code_location == bug.code_location;
-    return is_usable ? std::move(*report.filter) : make_script_filter(bug, script);
+    Filter filter = is_usable ? std::move(*report.filter) : make_script_filter(bug, script);
+    const std::optional<ReplicaGap> gap = find_proof_gap(report);
+    filter.substitute = gap ? describe_gap(*gap) : "";
+    return filter;
   }
 };
 
@@ -72,6 +86,9 @@ void WorkerPool::check_alert(const Alert& alert, ClaimMatching matching, CheckHa
         if (result.verdict == Verdict::Refuted) {
           if (auto gap = find_host_file(report.unknown_paths))
             result = make_unverifiable_result(std::move(*gap));
+        } else if (result.verdict == Verdict::Verified && !result.gap) {
+          result.gap = find_proof_gap(report);
+          if (result.gap) result.description += ", contained: " + describe_gap(*result.gap);
         }
         handlers.on_verdict(result);
       };

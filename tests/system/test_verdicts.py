@@ -61,8 +61,15 @@ def restart_agent(host):
         ("is_listed_by_backend(line)", 'lacks back_end="127.0.0.1:7100"'),
         ("!is_listed_by_helper(line)&&0", 'lacks helper="/usr/bin/grep"'),
         ("syscall(SYS_pidfd_open,getpid(),0)>=0", 'lacks system_call="pidfd_open"'),
+        ("has_abstract_backend()", 'lacks back_end="@tocsin-toy"'),
+        ("has_datagram_backend()", 'lacks back_end="127.0.0.1:7100"'),
+        ("start_result -DSTART_CONDITION=has_saved_state()", 'lacks file="{}"'),
+        ("start_result -DSTART_CONDITION=!access(DATA_PATH,F_OK)", 'lacks file="{}"'),
+        ("start_result -DSTART_CONDITION=is_data_listed()", 'lacks file="{.parent}'),
+        ("start_result -DSTART_CONDITION=has_backend()", 'lacks back_end="127.0.0.1:7100"'),
     ],
-    ids=["file", "directory", "back_end", "helper", "system_call"],
+    ids=["file", "directory", "back_end", "helper", "system_call", "abstract", "datagram"]
+    + ["start_update", "start_lookup", "start_listing", "start_back_end"],
 )
 def test_replay_that_lacks_a_resource_refutes_nothing(start_toy, data_path, condition, expected):
     (host,) = start_toy("program_runner.c", f"-DCONDITION={condition} -DACTION=copy_label(line)")
@@ -277,6 +284,32 @@ def test_proof_behind_a_substitute_blocks_input_only_after_a_live_violation(
         wait_until(lambda: host.read_events("input_blocked"))
         assert host.get_service_status()["execution_hit_count"] == 1
         assert (list_filter_states(sender), list_filter_states(host)) == (["contained"], ["enforced"])
+
+
+@pytest.mark.parametrize(
+    "condition",
+    ["access(DATA_PATH,R_OK)", "!has_backend()", "!start_result -DSTART_CONDITION=has_backend()"],
+    ids=["file", "back_end", "start_back_end"],
+)
+def test_proof_that_needs_a_missing_resource_blocks_no_input(start_toy, condition):
+    with serve_back_end([]) as (flag, _):
+        flags = f"{flag} -DCONDITION={condition} -DACTION=copy_label(line)"
+        sender, receiver = hosts = start_toy("program_runner.c", flags, host_count=2)
+        assert "verified" in submit_alert(sender, OVERFLOW, BUFFER_OVERFLOW)
+        for host in hosts:
+            wait_for_coverage(host)
+            assert list_filter_states(host) == ["contained"]
+            assert run_session(host.port, OVERFLOW) == [b"REFUSED"]
+        alert_path = sender.directory / "submitted.alert"
+        assert "contained" in receiver.run("alert", "verify", alert_path).stdout
+
+
+def test_proof_behind_a_file_that_the_host_lacks_too_blocks_input(start_toy):
+    flags = '-DCONDITION=access(DATA_PATH".absent",R_OK) -DACTION=copy_label(line)'
+    (host,) = start_toy("program_runner.c", flags)
+    assert "verified" in submit_alert(host, OVERFLOW, BUFFER_OVERFLOW)
+    wait_for_coverage(host)
+    assert list_filter_states(host) == ["enforced"]
 
 
 def test_proof_that_survives_the_failure_of_a_stub_blocks_input(start_toy):

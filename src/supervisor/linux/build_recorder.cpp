@@ -9,6 +9,7 @@
 #include "sandbox/linux/confinement/replica_root.h"
 #include "sandbox/linux/spec/host_paths.h"
 #include "sandbox/linux/spec/path_arguments.h"
+#include "sandbox/linux/spec/start_gaps.h"
 #include "sandbox/linux/spec/tls_substitution.h"
 
 namespace tocsin {
@@ -187,6 +188,8 @@ bool BuildRecorder::has_outdated_build_file() const {
 
 void BuildRecorder::record_startup_syscall(int task_id, const Registers& registers) {
   using enum AccessKind;
+  if (const auto gap = read_start_gap(builder_.get_spec(), task_id, registers))
+    builder_.add_start_gap(*gap);
   const std::optional<Path> path = read_path_argument(task_id, registers);
   if (!path) return;
   const AccessKind kind = get_access_kind(registers);

@@ -117,7 +117,7 @@ Result<std::vector<std::string>> ReplicaBackend::list_absent_paths(const ReplayS
 }
 
 Result<ReplayAudit> ReplicaBackend::audit_replay(const ReplayScript& script) {
-  GapObserver observer(replicas_.get_spec());
+  GapObserver observer(replicas_.get_spec(), GapObserver::Subject::Refutation);
   TOCSIN_ASSIGN_OR_RETURN(replica, acquire_replica(ReplicaUse::Restorable));
   TOCSIN_ASSIGN_OR_RETURN(
       outcome, replica.replay_script(script, {.stop_handler = &observer,
@@ -132,6 +132,22 @@ Result<ReplayAudit> ReplicaBackend::audit_replay(const ReplayScript& script) {
   if (!can_load_libraries_) can_load_libraries_ = can_load_libraries(replicas_.get_spec());
   if (!*can_load_libraries_) audit.library_paths.clear();
   return audit;
+}
+
+ReplayAudit ReplicaBackend::audit_proof(const ReplayScript& script,
+                                        const std::optional<SlotWatch>& watch) {
+  GapObserver observer(replicas_.get_spec(), GapObserver::Subject::Proof);
+  if (Result<Replica> replica = acquire_replica(ReplicaUse::Restorable)) {
+    ReplayOptions options{.stop_handler = &observer,
+                          .contains_name = contains_encoded_name,
+                          .program_assumption = program_assumption_,
+                          .skips_long_sleeps = true};
+    options.conditions.helper_selector = helper_selector_;
+    options.watch = watch;
+    options.inspects_heap = watch && watch->region == SlotWatch::Region::Heap;
+    std::ignore = replica->replay_script(script, options);
+  }
+  return observer.take_audit();
 }
 
 bool ReplicaBackend::is_only_caller(const CallFrame& caller, const CallFrame& callee) {

@@ -24,6 +24,8 @@ class ReplicaBackend final : public ReplayBackend {
   Result<std::vector<std::string>> list_absent_paths(const ReplayScript& script,
                                                      bool includes_mapped_files) override;
   Result<ReplayAudit> audit_replay(const ReplayScript& script) override;
+  ReplayAudit audit_proof(const ReplayScript& script,
+                          const std::optional<SlotWatch>& watch) override;
   bool is_only_caller(const CallFrame& caller, const CallFrame& callee) override;
   [[nodiscard]] std::string normalize_code_location(const std::string& location) const override {
     return copied_modules_.normalize_code_location(location);

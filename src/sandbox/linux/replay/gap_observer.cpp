@@ -1,19 +1,16 @@
 #include "sandbox/linux/replay/gap_observer.h"
 
-#include <fmt/core.h>
-#include <netdb.h>
-#include <sys/socket.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
 #include <array>
 
 #include "platform/linux/confinement/seccomp.h"
-#include "platform/linux/process/procfs.h"
 #include "sandbox/linux/confinement/replica_root.h"
 #include "sandbox/linux/replay/call_analysis.h"
 #include "sandbox/linux/spec/host_paths.h"
 #include "sandbox/linux/spec/path_arguments.h"
+#include "sandbox/linux/spec/start_gaps.h"
 #include "sandbox/opaque_replica_spec.h"
 
 namespace tocsin {
@@ -21,34 +18,21 @@ namespace {
 
 // Logs and caches. Their absence changes no decision of a service.
 constexpr std::array kOptionalDirectories = {"/run/systemd/journal", "/run/nscd", "/var/run/nscd"};
+// Libraries load these at their first use, and have defaults for them.
+constexpr std::array kLibraryPaths = {"/usr",
+                                      "/lib",
+                                      "/etc/ssl",
+                                      "/etc/localtime",
+                                      "/etc/timezone",
+                                      "/etc/ld.so.cache",
+                                      "/etc/nsswitch.conf"};
 constexpr std::array kLimitErrors = {ENOSPC, ENOMEM, EMFILE, ENFILE, EFBIG};
 
-// Returns ADDRESS:PORT for the argument of connect or sendto, unless that is no Internet address.
-std::optional<std::string> read_destination(int task_id, const Registers& registers) {
-  const bool is_connect = registers.orig_rax == SYS_connect;
-  if (!is_connect && (registers.orig_rax != SYS_sendto || registers.r8 == 0 ||
-                      static_cast<std::int64_t>(registers.rax) >= 0))
-    return std::nullopt;
-  sockaddr_storage address{};
-  const std::size_t length =
-      read_task_memory(
-          task_id, is_connect ? registers.rsi : registers.r8,
-          std::min<std::size_t>(is_connect ? registers.rdx : registers.r9, sizeof(address)))
-          .copy(reinterpret_cast<char*>(&address), sizeof(address));
-  std::array<char, NI_MAXHOST> host{};
-  std::array<char, NI_MAXSERV> port{};
-  if ((address.ss_family != AF_INET && address.ss_family != AF_INET6) ||
-      getnameinfo(reinterpret_cast<sockaddr*>(&address), length, host.data(), host.size(),
-                  port.data(), port.size(), NI_NUMERICHOST | NI_NUMERICSERV) != 0)
-    return std::nullopt;
-  return address.ss_family == AF_INET ? fmt::format("{}:{}", host.data(), port.data())
-                                      : fmt::format("[{}]:{}", host.data(), port.data());
-}
-
-std::uint64_t get_open_flags(const Registers& registers) {
-  if (registers.orig_rax == SYS_creat) return O_CREAT | O_WRONLY;
-  if (registers.orig_rax == SYS_open) return registers.rsi;
-  return registers.orig_rax == SYS_openat ? registers.rdx : 0;
+// The operator's seed data stands for the whole destination, whose caches a service rebuilds.
+bool is_seeded(const ReplicaSpec& spec, const Path& path) {
+  return std::ranges::any_of(spec.settings.seed_data, [&](const auto& seed) {
+    return is_within_directory(path.lexically_normal().native(), seed.destination);
+  });
 }
 
 }  // namespace
@@ -63,8 +47,8 @@ StopAction GapObserver::handle_event(const TaskEvent& event) {
 
 ReplayAudit GapObserver::take_audit() {
   // The replica has started without them.
-  if (!audit_.gap && !spec_.unlisted_files.empty())
-    audit_.gap = {ResourceKind::File, *spec_.unlisted_files.begin()};
+  if (!audit_.gap && subject_ == Subject::Refutation) audit_.gap = find_start_file_gap(spec_);
+  if (!audit_.gap) audit_.gap = find_start_back_end_gap(spec_);
   audit_.library_paths = libraries_.take_paths();
   return std::move(audit_);
 }
@@ -73,23 +57,29 @@ std::optional<ReplicaGap> GapObserver::observe_syscall(int task_id, const Regist
   const auto number = static_cast<int>(registers.orig_rax);
   if (number < 0) return std::nullopt;  // The call was emulated, or was rt_sigreturn.
   const auto error_number = static_cast<std::int64_t>(-registers.rax);
+  const bool is_refutation = subject_ == Subject::Refutation;
   // Every caller of clone3 falls back to clone.
-  if (error_number == ENOSYS && number != SYS_clone3)
+  if (is_refutation && error_number == ENOSYS && number != SYS_clone3)
     return ReplicaGap{ResourceKind::SystemCall, get_syscall_name(number)};
-  if (std::ranges::count(kLimitErrors, error_number) > 0) {
+  if (is_refutation && std::ranges::count(kLimitErrors, error_number) > 0) {
     return ReplicaGap{ResourceKind::Limit,
                       fmt::format("{} in {}", strerrorname_np(static_cast<int>(error_number)),
                                   get_syscall_name(number))};
   }
   // The sandbox has no network, and the refusal of a non-blocking call arrives later.
-  if (auto destination = read_destination(task_id, registers))
+  if (auto destination = read_destination(task_id, registers)) {
+    // A datagram that a UDP service sends may be a reply.
+    const bool may_be_reply = number != SYS_connect && error_number <= 0 &&
+                              std::ranges::count(list_replica_listeners(spec_), Protocol::Udp,
+                                                 &PrivateListener::protocol) > 0;
+    if (may_be_reply || (!is_refutation && has_stub(spec_, *destination))) return std::nullopt;
     return ReplicaGap{ResourceKind::BackEnd, std::move(*destination)};
-  const std::optional<Path> path =
-      number == SYS_getdents64
-          ? Path(read_task_link(task_id, fmt::format("fd/{}", static_cast<int>(registers.rdi))))
-          : read_path_argument(task_id, registers);
+  }
+  const std::optional<Path> path = read_consulted_path(task_id, registers);
   if (!path || is_kernel_path(*path) ||
-      is_within_any_directory(path->native(), kOptionalDirectories))
+      is_within_any_directory(path->native(), kOptionalDirectories) ||
+      (!is_refutation &&
+       (is_within_any_directory(path->native(), kLibraryPaths) || is_seeded(spec_, *path))))
     return std::nullopt;
   return observe_path(*path, registers);
 }
@@ -103,7 +93,12 @@ std::optional<ReplicaGap> GapObserver::observe_path(const Path& path, const Regi
   const std::uint64_t flags = get_open_flags(registers);
   const bool is_creation = (flags & O_CREAT) != 0 || registers.orig_rax == SYS_mkdir ||
                            registers.orig_rax == SYS_mkdirat;
-  if (error_number == ENOENT) return add_unknown_path(is_creation ? path.parent_path() : path);
+  if (error_number == ENOENT) {
+    const Path absent_path = is_creation ? path.parent_path() : path;
+    const bool marks_directory =
+        subject_ == Subject::Proof && (is_creation || (flags & O_DIRECTORY) != 0);
+    return add_unknown_path(marks_directory ? absent_path / "" : absent_path);
+  }
   // The replica reads an empty file where the host may have content.
   if (is_creation && (flags & (O_ACCMODE | O_TRUNC | O_EXCL)) == O_RDWR &&
       !spec_.files.contains(path))

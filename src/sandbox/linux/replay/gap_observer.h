@@ -11,8 +11,13 @@ namespace tocsin {
 // Observes each syscall of a replay, and records what the service asks for and does not get.
 class GapObserver final : public StopHandler {
  public:
+  // For a proof, only the files and the back ends without a stub that the replay asks for count,
+  // and the back ends of the start. Runtimes fall back from refused calls, and state starts empty.
+  enum class Subject : std::uint8_t { Refutation, Proof };
+
   // `spec` must outlive the observer.
-  explicit GapObserver(const ReplicaSpec& spec) : spec_(spec), libraries_(spec, false) {}
+  GapObserver(const ReplicaSpec& spec, Subject subject)
+      : spec_(spec), subject_(subject), libraries_(spec, false) {}
 
   StopAction handle_event(const TaskEvent& event) override;
   [[nodiscard]] ReplayAudit take_audit();
@@ -26,6 +31,7 @@ class GapObserver final : public StopHandler {
   [[nodiscard]] std::optional<ReplicaGap> add_unknown_path(const Path& path);
 
   const ReplicaSpec& spec_;
+  Subject subject_;
   AbsentPathObserver libraries_;
   ReplayAudit audit_;
 };

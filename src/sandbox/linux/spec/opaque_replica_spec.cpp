@@ -14,6 +14,8 @@ namespace {
 std::pair<Bytes, std::vector<FileMetadata>> describe_replicas(ReplicaSpec spec) {
   spec.unlisted_files.clear();
   spec.absent_paths.clear();
+  spec.consulted_paths.clear();
+  spec.start_back_ends.clear();
   spec.settings.requested_libraries.clear();
   std::vector<int> descriptors;
   Bytes encoding = encode_replica_spec(spec, descriptors).SerializeAsString();

@@ -16,6 +16,15 @@ namespace tocsin {
 // Returns the syscall's first path, or that of its Unix socket address, in absolute form.
 [[nodiscard]] std::optional<Path> read_path_argument(int task_id, const Registers& registers);
 
+// The same, or the directory that getdents64 lists.
+[[nodiscard]] std::optional<Path> read_consulted_path(int task_id, const Registers& registers);
+
+// For connect, sendto and sendmsg: ADDRESS:PORT, or @NAME for the connect of an abstract socket.
+[[nodiscard]] std::optional<std::string> read_destination(int task_id, const Registers& registers);
+
+// Returns 0 unless the syscall is open, openat or creat.
+[[nodiscard]] std::uint64_t get_open_flags(const Registers& registers);
+
 enum class AccessKind : std::uint8_t {
   Lookup,  // Any other call with a path, such as stat.
   Read,

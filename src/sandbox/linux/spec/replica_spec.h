@@ -72,6 +72,9 @@ struct ReplicaSpec {
   std::set<std::string> unlisted_files;
   // Paths at which calls of the live service failed while it started; for error messages.
   std::set<std::string> absent_paths;
+  // What else the start has consulted; see start_gaps.h.
+  std::set<std::string> consulted_paths;
+  std::set<std::string> start_back_ends;
   // If not empty, the reason why the spec is incomplete. No pool is created from it.
   std::string setup_error;
 

@@ -291,6 +291,11 @@ void ReplicaSpecBuilder::add_absent_path(const Path& path) {
   if (spec_.absent_paths.size() < kMaxAbsentPathCount) spec_.absent_paths.insert(path);
 }
 
+void ReplicaSpecBuilder::add_start_gap(const ReplicaGap& gap) {
+  auto& names = gap.kind == ResourceKind::File ? spec_.consulted_paths : spec_.start_back_ends;
+  if (names.size() < kMaxAbsentPathCount) names.insert(gap.name);
+}
+
 void ReplicaSpecBuilder::add_unlisted_file(const Path& path) {
   if (spec_.unlisted_files.size() < kMaxUnlistedFileCount && !spec_.files.contains(path)) {
     spec_.unlisted_files.insert(path);

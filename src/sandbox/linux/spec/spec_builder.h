@@ -5,6 +5,7 @@
 
 #include "platform/linux/io/open_file.h"
 #include "sandbox/linux/spec/replica_spec.h"
+#include "sandbox/replica_gap.h"
 
 namespace tocsin {
 
@@ -52,6 +53,7 @@ class ReplicaSpecBuilder {
   void add_empty_directory(const Path& path);
   void add_unlisted_file(const Path& path);
   void add_absent_path(const Path& path);
+  void add_start_gap(const ReplicaGap& gap);
 
   // Adds what the settings list, the standard scratch directories, and what the arguments name:
   // programs, libraries, scripts and configuration files, and the directories of all other paths as

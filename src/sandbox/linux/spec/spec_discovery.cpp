@@ -75,6 +75,7 @@ class SpecDiscovery {
       }
       TOCSIN_RETURN_IF_ERROR(builder_.add_extracted_library(std::move(library)));
     }
+    for (const ReplicaGap& gap : start.gaps) builder_.add_start_gap(gap);
     ReplicaSpec spec = finish_spec(builder_);
     for (const std::string& path : copy_paths) spec.files.erase(path);
     if (const auto& listeners = start.open_listeners; selects_listeners && !listeners.empty()) {

@@ -71,6 +71,8 @@ sandbox_wire::Spec encode_replica_spec(const ReplicaSpec& spec, std::vector<int>
   encode_strings(spec.hidden_paths, message.mutable_hidden_paths());
   encode_strings(spec.unlisted_files, message.mutable_unlisted_files());
   encode_strings(spec.absent_paths, message.mutable_absent_paths());
+  encode_strings(spec.consulted_paths, message.mutable_consulted_paths());
+  encode_strings(spec.start_back_ends, message.mutable_start_back_ends());
   for (const auto& [path, mode] : spec.directory_modes) {
     sandbox_wire::Directory& entry = *message.add_directories();
     entry.set_path(path);
@@ -100,6 +102,8 @@ Result<ReplicaSpec> decode_replica_spec(const sandbox_wire::Spec& message,
   decode_strings(message.runtime_directories(), spec.runtime_directories);
   decode_strings(message.hidden_paths(), spec.hidden_paths);
   decode_strings(message.absent_paths(), spec.absent_paths);
+  decode_strings(message.consulted_paths(), spec.consulted_paths);
+  decode_strings(message.start_back_ends(), spec.start_back_ends);
   for (const auto& entry : message.directories()) spec.directory_modes[entry.path()] = entry.mode();
   decode_strings(message.unlisted_files(), spec.unlisted_files);
   for (const auto& link : message.symlinks()) spec.symlinks[link.source()] = link.destination();

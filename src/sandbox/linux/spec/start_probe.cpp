@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 #include <sys/syscall.h>
 
+#include <algorithm>
 #include <csignal>
 
 #include "platform/clock.h"
@@ -12,6 +13,7 @@
 #include "sandbox/linux/confinement/sandbox.h"
 #include "sandbox/linux/confinement/syscall_policy.h"
 #include "sandbox/linux/spec/host_paths.h"
+#include "sandbox/linux/spec/start_gaps.h"
 
 namespace tocsin {
 namespace {
@@ -56,6 +58,9 @@ Result<ProbedStart> probe_replica_start(const ReplicaSpec& spec, Duration stall_
           file && is_elf_file(file->get()))
         start.extracted_libraries.push_back(std::move(*file));
     }
+    if (auto gap = read_start_gap(spec, task_id, *registers);
+        gap && start.gaps.size() < kMaxAccessCount && std::ranges::count(start.gaps, *gap) == 0)
+      start.gaps.push_back(std::move(*gap));
     const std::optional<PathAccess> access = read_path_access(task_id, *registers);
     if (access && accesses.size() < kMaxAccessCount && known_accesses.insert(*access).second) {
       accesses.push_back(*access);

@@ -4,6 +4,7 @@
 
 #include "sandbox/linux/spec/path_arguments.h"
 #include "sandbox/linux/spec/replica_spec.h"
+#include "sandbox/replica_gap.h"
 
 namespace tocsin {
 
@@ -19,6 +20,7 @@ struct PathAccess {
 struct ProbedStart {
   std::vector<PathAccess> accesses;                 // Distinct, in the order of the calls.
   std::vector<FileDescriptor> extracted_libraries;  // Those that it wrote and then mapped as code.
+  std::vector<ReplicaGap> gaps;                     // Distinct; see read_start_gap.
   bool has_stalled = false;                         // It ran on without becoming ready.
   // If it has stalled with every task blocked: the listeners that it had opened.
   std::vector<PrivateListener> open_listeners;

@@ -5,6 +5,7 @@
 #include <pthread.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/un.h>
 #include <time.h>
 
 #include "../checks/serial_main.h"
@@ -190,6 +191,47 @@ NOINLINE static int print_label(const char* text) {
 static int is_enabled_by_data(void) { return fgetc(fopen(DATA_PATH, "r")) == 'y'; }
 
 static int has_enabling_data(void) { return access(DATA_PATH, R_OK) == 0 && is_enabled_by_data(); }
+
+static int connect_socket(const void* address, socklen_t length) {
+  const int backend = socket(((const struct sockaddr*)address)->sa_family, SOCK_STREAM, 0);
+  const int result = connect(backend, address, length);
+  close(backend);
+  return result == 0;
+}
+
+static int has_backend(void) {
+  const struct sockaddr_in address = {AF_INET, htons(BACKEND_PORT), {htonl(INADDR_LOOPBACK)}};
+  return connect_socket(&address, sizeof address);
+}
+
+static int has_abstract_backend(void) {
+  const struct sockaddr_un address = {AF_UNIX, "\0tocsin-toy"};
+  return connect_socket(&address, sizeof address);
+}
+
+static int has_datagram_backend(void) {
+  struct sockaddr_in address = {AF_INET, htons(BACKEND_PORT), {htonl(INADDR_LOOPBACK)}};
+  const int backend = socket(AF_INET, SOCK_DGRAM, 0);
+  sendto(backend, "?", 1, 0, (struct sockaddr*)&address, sizeof address);
+  return recv(backend, &address, 1, MSG_DONTWAIT) > 0;
+}
+
+static int has_saved_state(void) {
+  char byte;
+  return read(open(DATA_PATH, O_RDWR | O_CREAT, 0600), &byte, 1) > 0;
+}
+
+static int is_data_listed(void) {
+  glob_t paths;
+  return glob(DATA_PATH "*", 0, NULL, &paths) == 0;
+}
+
+#ifdef START_CONDITION
+static int start_result;
+__attribute__((constructor)) static void test_start_condition(void) {
+  start_result = START_CONDITION;
+}
+#endif
 
 static void handle_request(int connection, const char* line, int length) {
   static int is_local;
