@@ -68,8 +68,8 @@ std::optional<ReplicaGap> GapObserver::observe_syscall(int task_id, const Regist
   }
   // The sandbox has no network, and the refusal of a non-blocking call arrives later.
   if (auto destination = read_destination(task_id, registers)) {
-    // A datagram that a UDP service sends may be a reply.
-    const bool may_be_reply = number != SYS_connect && error_number <= 0 &&
+    // A datagram that a UDP service sends may be a reply, also from a connected socket, as in TFTP.
+    const bool may_be_reply = (number != SYS_connect || !is_refutation) && error_number <= 0 &&
                               std::ranges::count(list_replica_listeners(spec_), Protocol::Udp,
                                                  &PrivateListener::protocol) > 0;
     if (may_be_reply || (!is_refutation && has_stub(spec_, *destination))) return std::nullopt;
