@@ -67,6 +67,9 @@ TEST_F(LiveIsolationTest, restart_after_a_crash_keeps_the_namespaces_and_no_old_
   EXPECT_EQ(read_status_number(service.wait_for_start(start_index).process_id, "PPid"),
             init_process_id);
   EXPECT_FALSE(std::filesystem::exists(fmt::format("/proc/{}", child_id)));
+  // The first connection after the report of a start can be refused.
+  ASSERT_TRUE(
+      wait_until(service.io_context, [&] { return !service.run_command("echo a").empty(); }));
   EXPECT_EQ(service.run_command("read " + key_), "failed");
   EXPECT_EQ(service.run_command("unmount " + key_), "failed");
 }
