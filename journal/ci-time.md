@@ -18,6 +18,7 @@ The tests mostly wait, and the compilers and the analyzer fill the cores.
 | Option | Result |
 |---|---|
 | Stages side by side, with secondary builds and linters at idle priority | Chosen. Secondary builds take turns, because five at once would need more memory than the machine has (estimated). |
+| All test suites at once | Each run had an intermittent failure, at a load average of 80 to 200. The sanitizers and Windows now follow the main tests. |
 | Relative paths in ccache's keys | Chosen. A second checkout builds in under a minute. |
 | Earlier releases built once, in the user's cache directory | Chosen. It saves 2 to 3 minutes for each. |
 | clang-tidy results cached by the content of all inputs | Chosen. An unchanged file costs one run of the preprocessor. |

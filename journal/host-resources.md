@@ -56,6 +56,8 @@ Idle machine, proxy data path, new seeds. The first two rows alternated, and so 
 
 Priorities give the gain. Mounting at nice -10 was reverted: it did not shorten the benign sessions, and its drills were slower, although other changes may be the cause.
 Three later pairs of drills without it each exceeded a limit of 170 s (earlier pairs took 116 to 147 s) and gave no figures; the virtual CPUs waited 25 to 111 s for their host.
+At 6d642061, three idle drills took 59 to 62 s in all, against 48 to 55 s for 0.5.0. The last entries of their timelines were at 1,644, 2,490 and 3,392 ms, against 2,137, 2,693 and 2,903;
+closures and benign failures were not recorded.
 So the goal of 20 drills within 3 s without a failure is not met. Deferring screener starts past the flood
 was a wrong guess, and was removed. So was PID exhaustion: the machine peaked at 22,400 tasks of 32,768.
 The long benign sessions remain. The suspected cause, not traced, is that two further screeners on each attacked host take the machine's mount lock about 50 times each.
