@@ -11,8 +11,9 @@ std::string_view to_string(Verdict verdict) {
 }
 
 CheckResult make_unverifiable_result(ReplicaGap gap) {
-  return {
-      .verdict = Verdict::Unverifiable, .description = describe_gap(gap), .gap = std::move(gap)};
+  CheckResult result{.verdict = Verdict::Unverifiable, .description = describe_gap(gap)};
+  result.gap = std::move(gap);
+  return result;
 }
 
 }  // namespace tocsin
