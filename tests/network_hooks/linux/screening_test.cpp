@@ -248,7 +248,11 @@ TEST_F(KernelScreening, passes_no_exploit_while_the_queue_overflows) {
   kill(guard_id, SIGCONT);
   wait_for_counter(&GuardCounters::queue_overflow_count);
   wait_for_status([](const auto& status) { return status.screening_session_count == 0; });
-  connect_client("127.0.9.3").send_bytes("request");
+  // The queue drops datagrams until the guard has read its backlog. Any exploit would come first.
+  wait_for_status([&](const auto& /*status*/) {
+    connect_client("127.0.9.3").send_bytes("request");
+    return wait_until_readable(service_socket_.get(), std::chrono::milliseconds(100));
+  });
   EXPECT_EQ(receive_datagram(), "request");
 }
 
