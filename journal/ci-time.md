@@ -26,7 +26,8 @@ The tests mostly wait, and the compilers and the analyzer fill the cores.
 | Fewer nodes for the analyzer, or lint of changed files only | Rejected, because they find less. |
 | Batches of tests for each pytest worker | One worker got most drills, and finished minutes after the others. Tests are now handed out singly, with three drills at once. |
 
-Without the caches, the compilers and the analyzer alone need about 20 minutes of 32 cores, so a first run on a new machine misses that target.
+With the caches, the main tests take about 10 minutes, the sanitized unit tests over 10 and the known bugs 3, so the target of 20 minutes is not met. The sanitized
+simulations dominate: the longest takes 387 s on loaded cores. Without the caches, the compilers and the analyzer alone need about 20 minutes of 32 cores, so a first run on a new machine takes longer.
 
 ## Strict expected failures
 

@@ -21,7 +21,7 @@ SCENARIO_NAMES = sorted(
     path.stem for path in SCENARIO_DIRECTORY.glob("*.py") if not path.stem.endswith("_common")
 )
 CORE_COUNT = 4
-BUSY_PROCESS_COUNTS = (0, 0, 4, 8, 16)
+BUSY_PROCESS_COUNTS = (0, 4, 8, 16, 32)
 TIMEOUT_SECONDS = 300
 NAMESPACE_SETUP = (
     "ip link set lo up && mkdir -p /run/tocsin && mount -t tmpfs -o mode=755 tmpfs /run/tocsin"
