@@ -170,8 +170,12 @@ RC_GTEST_PROP(CaptureRings, returns_exactly_the_latest_records_that_fit, (std::u
 TEST(CaptureRings, returns_no_record_that_a_concurrent_writer_has_torn) {
   TestRings rings;
   const std::jthread writer([&](const std::stop_token& token) {
-    for (std::uint32_t sequence = 0; !token.stop_requested(); ++sequence)
+    // Under a sanitizer the writer can overwrite every record during each copy, so it has an end.
+    const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(20);
+    for (std::uint32_t sequence = 0; !token.stop_requested(); ++sequence) {
       rings.append_record(sequence, sequence % 1000);
+      if (sequence % 1024 == 0 && std::chrono::steady_clock::now() > deadline) return;
+    }
   });
   for (std::size_t record_count = 0; record_count < 200000;) {
     const std::vector<CapturedRecord> records = rings.copy_records();
