@@ -7,6 +7,9 @@ add_subdirectory(guard)
 add_subdirectory(protected_load)
 tocsin_add_executable(trace_benchmark SOURCES trace_benchmark.cpp DEPENDS tocsin_trace)
 tocsin_add_executable(lease_benchmark SOURCES lease_benchmark.cpp DEPENDS tocsin_sim)
+tocsin_add_executable(issuer_benchmark SOURCES issuer_benchmark.cpp
+  DEPENDS tocsin_enrolment tocsin_overlay_network)
+tocsin_add_executable(join_benchmark SOURCES join_benchmark.cpp DEPENDS tocsin_sim)
 tocsin_add_executable(filter_benchmark SOURCES filter_benchmark.cpp DEPENDS tocsin_filter tocsin_platform)
 tocsin_add_executable(binding_benchmark SOURCES binding_benchmark.cpp
   DEPENDS tocsin_binding tocsin_platform)

@@ -12,6 +12,7 @@ MODULES = [
     "data_path",
     "filter_coverage",
     "detection_coverage",
+    "alert_latency",
     "screening_cost",
     "redis_outbreak",
     "run_simulations",

@@ -84,7 +84,7 @@ EXPERIMENTS = {
         [
             f"{condition} {design}"
             for condition in ("", "--check-padding 50ms", HOSTILE, f"{HOSTILE} {FORGING}")
-            for design in ("", "--forward-first")
+            for design in ("--verify-first", "--forward-first")
         ],
     ),
     "fetch": Experiment(

@@ -1,132 +1,113 @@
-"""Measure what screening costs just after a filter is installed, on one real agent.
+"""Measures the CPU time of a verdict and of a hit in the screeners of one real agent.
 
-Run `python3 -m benchmarks.screening_cost [WORKLOAD...]`. Prints one JSON line for each workload.
+Build with `ninja -C build programs toy-load`. Prints one JSON line for each toy.
+
+native_us   CPU time of the live service for one benign request: the floor of a verdict.
+verdict_us  CPU time of all screeners and their replicas for one screened frame of a benign session.
+hit_us      The same for one variant: all its frames, and its confirmation.
+flood       100 benign sessions/s beside --variant-rate variants/s from the same addresses.
+
+A child that its parent never waits for counts only while it runs.
 """
 
 import argparse
+import contextlib
 import json
-import socket
-import statistics
+import math
+import os
 import tempfile
-import time
-from collections.abc import Callable, Iterator
-from contextlib import ExitStack, closing, contextmanager
-from functools import partial
+from collections.abc import Iterator
 from pathlib import Path
-from random import Random
 
-from harness.cluster import TIMEOUT_SECONDS, TOY_DIRECTORY, Cluster, Host
-from toys import client, load_toys
-from toys.redis_module import commands
-from toys.traffic import Exchange, Toy
+import harness.cluster
+from benchmarks.protected_load.__main__ import parse_options
+from benchmarks.protected_load.daemons import DAEMON_TOYS
+from benchmarks.protected_load.load import Report
+from benchmarks.protected_load.phases import BENIGN_SOURCES, OTHER_SOURCES, Benchmark
+from toys import load_all_toys
+from toys.traffic import Toy
 
-Figures = dict[str, float]
-
-HELD_TRIGGER_COUNT = 50
-LONG_CONNECTION_REQUEST_COUNT = 1000
-LARGE_VALUE_BYTES = 2_300_000
-
-
-@contextmanager
-def start_protected_host(toy: Toy | None) -> Iterator[Host]:
-    """Yield a host that has just installed the filter for `toy`, or for Redis if that is None."""
-    with tempfile.TemporaryDirectory() as directory:
-        with closing(Cluster(Path(directory) / "cluster", 2)) as cluster:
-            origin, receiver = cluster
-            for host in cluster:
-                if toy is None:
-                    host.add_service(**commands.get_service_settings(TOY_DIRECTORY, host.listen))
-                else:
-                    host.add_toy(toy)
-            cluster.start()
-            for host in cluster:
-                host.wait_for_status(lambda status: status["services"][0]["can_verify"])
-            if toy is None:
-                commands.exchange_messages(origin.port, [commands.TRIGGER])
-            else:
-                client.run_session(toy, origin.port, toy.build_trigger())
-            receiver.wait_for_filter_count()
-            yield receiver
+SESSIONS_PER_SECOND = 250
+WARM_UP_SESSION_COUNT = 50
+FINISH_TIMEOUT_SECONDS = 60
 
 
-def connect_client(host: Host) -> socket.socket:
-    return socket.create_connection(("127.0.0.1", host.port), TIMEOUT_SECONDS)
+def list_children(process_id: int) -> Iterator[int]:
+    with contextlib.suppress(OSError):
+        for path in Path(f"/proc/{process_id}/task").iterdir():
+            with contextlib.suppress(OSError):
+                yield from map(int, (path / "children").read_text().split())
 
 
-def time_exchange(connection: socket.socket, exchange: Exchange) -> float:
-    start_time = time.monotonic()
-    reply = client.run_tcp_exchange(connection, exchange)
-    if reply != exchange.expected_reply:
-        raise RuntimeError(f"reply={reply!r}, expected {exchange.expected_reply!r}")
-    return (time.monotonic() - start_time) * 1e3
+def read_tree_cpu_us(process_id: int, ancestor_name: str, is_included: bool = False) -> float:
+    """Sum over the processes below those named ancestor_name, and over a screener itself."""
+    try:
+        name, _, text = Path(f"/proc/{process_id}/stat").read_text().rpartition(") ")
+    except OSError:
+        return 0
+    is_ancestor = name.endswith(f"({ancestor_name[:15]}")
+    is_counted = is_included or (is_ancestor and ancestor_name == "tocsin-screener")
+    ticks = sum(map(int, text.split()[11:15])) if is_counted else 0
+    return 1e6 * ticks / os.sysconf("SC_CLK_TCK") + sum(
+        read_tree_cpu_us(child_id, ancestor_name, is_included or is_ancestor)
+        for child_id in list_children(process_id)
+    )
 
 
-def measure_held_triggers(toy: Toy, host: Host) -> Figures:
-    """Time a benign request that follows a burst of variants from the same address."""
-    with ExitStack() as stack:
-        variants = list(toy.generate_variants(1, HELD_TRIGGER_COUNT))
-        benign, *others = [
-            stack.enter_context(connect_client(host)) for _ in range(1 + len(variants))
-        ]
-        for connection, variant in zip(others, variants):
-            connection.sendall(b"".join(variant.get_messages()))
-        request_ms = time_exchange(benign, toy.build_benign_exchanges(Random(1))[0])
-    return {"request_ms": request_ms}
+def measure_sessions(benchmark: Benchmark, kind: str, count: int) -> Report:
+    """Send `count` sessions, and add the CPU times and the guard's counts to the load's report."""
+    path = benchmark.files.write_sessions(benchmark.toy, kind, count)
+    names = {"screener_us": "tocsin-screener", "service_us": "tocsin-supervisor"}
+    initial_times = {key: read_tree_cpu_us(os.getpid(), name) for key, name in names.items()}
+    benchmark.take_guard_counts()
+    options = {"rate": benchmark.options.rate or SESSIONS_PER_SECOND, "count": count}
+    if kind == "benign":
+        load = benchmark.start_benign_load(path, **options)
+    else:
+        load = benchmark.start_load(path, sources=OTHER_SOURCES, **options)
+    report = load.finish(FINISH_TIMEOUT_SECONDS) | benchmark.take_guard_counts()
+    for key, name in names.items():
+        report[key] = read_tree_cpu_us(os.getpid(), name) - initial_times[key]
+    return report
 
 
-def measure_long_connection(toy: Toy, host: Host) -> Figures:
-    generator = Random(1)
-    times_ms: list[float] = []
-    with connect_client(host) as connection:
-        while len(times_ms) < LONG_CONNECTION_REQUEST_COUNT:
-            times_ms += map(
-                partial(time_exchange, connection), toy.build_benign_exchanges(generator)
-            )
-    screened_count = host.get_service_status()["guard"]["screened_frame_count"]
+def measure_toy(toy: Toy, directory: Path, options: argparse.Namespace) -> Report:
+    count = math.ceil((options.rate or SESSIONS_PER_SECOND) * options.seconds)
+    with contextlib.closing(harness.cluster.Cluster(directory / "fleet", 1)) as cluster:
+        benchmark = Benchmark(cluster, toy, directory, options)
+        benchmark.configure_service()
+        benchmark.start_agent()
+        if benchmark.trigger_bug(benchmark.toy)["filter_ms"] is None:
+            raise RuntimeError(f"the trigger of toy={toy.name} gave no filter")
+        benchmark.host.wait_until_serving()
+        measure_sessions(benchmark, "benign", WARM_UP_SESSION_COUNT)
+        benign = measure_sessions(benchmark, "benign", count)
+        measure_sessions(benchmark, "variants", WARM_UP_SESSION_COUNT)
+        variants = measure_sessions(benchmark, "variants", count)
+        flood = benchmark.measure_attack(BENIGN_SOURCES) | benchmark.take_guard_counts()
+    flood_keys = "session_count", "failed_session_count", "blocked_count", "reported_crash_count"
     return {
-        "total_ms": sum(times_ms),
-        "median_screening_ms": statistics.median(sorted(times_ms)[-screened_count:]),
-        "max_request_ms": max(times_ms),
+        "native_us": round(benign["service_us"] / benign["request_count"]),
+        "verdict_us": round(benign["screener_us"] / max(1, benign["screened_frame_count"])),
+        "hit_us": round(variants["screener_us"] / count),
+        "blocked_share": round(variants["blocked_count"] / count, 2),
+        "flood": {key: flood[key] for key in flood_keys},
     }
-
-
-def measure_pipelined_redis(host: Host) -> Figures:
-    options = ["-t", "set", "-r", "100000", "-P", "16", "-n"]
-    return {
-        "first_5000_per_second": commands.run_benchmark(host.port, *options, 5000)["SET"],
-        "next_200000_per_second": commands.run_benchmark(host.port, *options, 200_000)["SET"],
-    }
-
-
-def measure_large_value(host: Host) -> Figures:
-    figures = {}
-    for name in ("first_ms", "second_ms"):
-        request = commands.encode_command(b"SET", b"key", Random(name).randbytes(LARGE_VALUE_BYTES))
-        with connect_client(host) as connection:
-            figures[name] = time_exchange(connection, Exchange(request, b"+OK\r\n"))
-    return figures
 
 
 def main() -> None:
-    toys = load_toys()
-    workloads: dict[str, tuple[Toy | None, Callable[[Host], Figures]]] = {
-        "held-triggers": (toys["freight"], partial(measure_held_triggers, toys["freight"])),
-        "long-freight": (toys["freight"], partial(measure_long_connection, toys["freight"])),
-        "long-tracking": (toys["tracking"], partial(measure_long_connection, toys["tracking"])),
-        "redis-pipelined": (None, measure_pipelined_redis),
-        "redis-large-value": (None, measure_large_value),
-    }
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("names", nargs="*", metavar="WORKLOAD", help=" ".join(workloads))
-    names = parser.parse_args().names or list(workloads)
-    if unknown_names := set(names) - set(workloads):
-        parser.error(f"unknown workloads={sorted(unknown_names)}")
-    for name in names:
-        toy, measure_workload = workloads[name]
-        with start_protected_host(toy) as host:
-            figures = {key: round(value, 1) for key, value in measure_workload(host).items()}
-            jobs = host.get_service_status()["sandbox_jobs"]["screening"]
-        print(json.dumps({"workload": name, **figures, **jobs}), flush=True)
+    toys = load_all_toys() | {toy.name: toy for toy in DAEMON_TOYS}
+    options = parse_options(toys)
+    options.set.append({"data_path": "proxy", "skip_screening": "never"})
+    if options.binaries:
+        harness.cluster.TOCSIN = options.binaries.resolve() / "tocsin"
+    for name in options.toys:
+        with tempfile.TemporaryDirectory() as temporary_directory:
+            directory = Path(options.directory or temporary_directory).resolve() / name
+            directory.mkdir(parents=True)
+            directory.parent.chmod(0o755)
+            figures = measure_toy(toys[name], directory, options)
+        print(json.dumps({"toy": name} | figures), flush=True)
 
 
 if __name__ == "__main__":

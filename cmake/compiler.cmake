@@ -49,7 +49,7 @@ endif()
 
 set(TOCSIN_SANITIZE "" CACHE STRING "Value of -fsanitize, such as address,undefined or thread")
 if(TOCSIN_SANITIZE)
-  target_compile_options(tocsin_options INTERFACE -O1 -fsanitize=${TOCSIN_SANITIZE}
+  target_compile_options(tocsin_options INTERFACE -fsanitize=${TOCSIN_SANITIZE}
     -fno-sanitize-recover=all -fno-omit-frame-pointer
     $<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized -Wno-tsan>)
   target_link_options(tocsin_options INTERFACE -fsanitize=${TOCSIN_SANITIZE})

@@ -30,52 +30,64 @@ check_module(src/platform)
 check_module(src/alert)
 check_module(src/binding)
 check_module(src/call_policy)
-check_module(src/metrics)
+check_module(src/http)
+check_module(src/metrics http)
 check_module(src/pcap)
 check_module(src/process_hooks)
-check_module(src/network_hooks process_hooks)
 check_module(src/resources)
 check_module(src/roster)
 check_module(src/store)
+check_module(src/test_target)
 check_module(src/tls)
 
 # Between hosts.
 check_module(src/directive alert roster)
 check_module(src/overlay alert)
 check_module(src/transport roster tls)
+check_module(src/enrolment overlay roster transport)
 
 # From an alert to a filter.
 check_module(src/sandbox binding call_policy tls)
-check_module(src/execution_filter call_policy sandbox)
+check_module(src/effects binding call_policy sandbox)
+check_module(src/execution_filter call_policy effects sandbox)
 check_module(src/filter execution_filter)
 check_module(src/trace filter sandbox)
 check_module(src/derivation filter trace)
-check_module(src/verifier alert binding call_policy derivation execution_filter filter sandbox trace)
-check_module(src/worker alert call_policy filter resources sandbox verifier)
+check_module(src/verifier alert binding call_policy derivation effects execution_filter filter
+  sandbox trace)
+check_module(src/worker alert call_policy effects filter resources sandbox verifier)
 
 # Around the live service.
-check_module(src/supervisor call_policy execution_filter sandbox)
-check_module(src/observer execution_filter process_hooks sandbox supervisor)
+check_module(src/tls_hooks execution_filter process_hooks sandbox)
+check_module(src/network_hooks process_hooks tls_hooks)
+check_module(src/supervisor call_policy effects execution_filter sandbox)
+check_module(src/observer effects execution_filter process_hooks resources sandbox supervisor
+  tls_hooks)
 check_module(src/launcher sandbox supervisor)
 check_module(src/screening binding call_policy execution_filter resources sandbox tls)
-check_module(src/guard binding filter network_hooks screening tls)
-check_module(src/detector binding call_policy guard verifier worker)
+check_module(src/guard binding filter network_hooks screening tls tls_hooks)
+check_module(src/detector binding call_policy effects guard verifier worker)
 
 # Configuration, wiring and commands.
 check_module(src/config alert call_policy detector guard overlay roster supervisor tls)
-check_module(src/loader alert config network_hooks observer process_hooks)
-check_module(src/adoption alert config loader)
+check_module(src/loader alert config network_hooks observer process_hooks tls_hooks)
+check_module(src/discovery alert loader observer)
+check_module(src/adoption alert config discovery loader sandbox supervisor)
+check_module(src/conversion adoption config loader)
 check_module(src/report alert roster)
-check_module(src/agent alert config detector directive filter guard launcher loader observer overlay
-  resources roster screening store supervisor transport verifier worker)
-check_module(src/cli adoption agent alert config directive loader metrics pcap report roster
-  sandbox supervisor)
+check_module(src/agent alert config detector directive enrolment effects filter guard launcher
+  loader network_hooks observer overlay resources roster sandbox screening store supervisor
+  transport verifier worker)
+check_module(src/console agent http overlay report roster)
+check_module(src/cli adoption agent alert config console directive enrolment loader metrics pcap
+  report roster sandbox supervisor)
 
 # Drills and simulation.
 check_module(scenario)
 check_module(sim alert overlay report scenario transport)
 list(APPEND declared_names toys)
-check_module(drill agent alert config loader report sandbox scenario screening sim toys worker)
+check_module(drill agent alert config loader report sandbox scenario screening sim supervisor
+  tls_hooks toys transport worker)
 
 if(undeclared_directories)
   message(SEND_ERROR "cmake/modules.cmake does not declare ${undeclared_directories}")

@@ -118,8 +118,12 @@ function(tocsin_add_tests name)
   file(GLOB sources CONFIGURE_DEPENDS *_test.cpp ${TOCSIN_OS}/*_test.cpp)
   tocsin_add_executable(${name}_tests SOURCES ${sources}
     DEPENDS ${argument_DEPENDS} tocsin_test_support GTest::gtest_main rapidcheck)
+  set(timeout_seconds 600)
+  if(TOCSIN_SANITIZE OR name STREQUAL sim)
+    set(timeout_seconds 3000)  # A sanitized simulation takes up to 500 s beside other stages.
+  endif()
   gtest_discover_tests(${name}_tests TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST
-    DISCOVERY_TIMEOUT 60 PROPERTIES TIMEOUT 600 ENVIRONMENT "RC_PARAMS=seed=1")
+    DISCOVERY_TIMEOUT 300 PROPERTIES TIMEOUT ${timeout_seconds} ENVIRONMENT "RC_PARAMS=seed=1")
 endfunction()
 
 # Generates `include_path`, which holds the bytes of `image` as an array initializer.

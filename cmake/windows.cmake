@@ -1,6 +1,6 @@
 # The Windows build: its directories, and its counterpart of dependencies.cmake.
 
-set(TOCSIN_EXCLUDED_DIRECTORIES benchmarks sim src/adoption
+set(TOCSIN_EXCLUDED_DIRECTORIES benchmarks sim
   tests/derivation
   tests/detector tests/drill tests/execution_filter tests/fuzz tests/limits tests/overlay
   tests/pcap tests/promises tests/sandbox tests/sim tests/supervisor tests/trace tests/trickle tests/verifier

@@ -2,10 +2,14 @@
 
 #include <fmt/ranges.h>
 
+#include "drill/machine.h"
+
 namespace tocsin::drill {
 namespace {
 
-constexpr std::size_t kConcurrentAuditCount = 16;
+// An audit spends about half of its time waiting for the effects of its triggers.
+constexpr int kConcurrentAuditsPerCore = 2;
+constexpr int kMinConcurrentAuditCount = 16;
 // Each unresponsive host costs a session timeout, so auditing a closed fleet would take very long.
 constexpr std::size_t kMaxFailedAuditCount = 16;
 
@@ -135,7 +139,9 @@ void record_agent_reports(DrillContext& context) {
 void audit_hosts(DrillContext& context, BenignDriver& benign_driver) {
   AuditQueue queue{context.list_local_agents()};
   std::erase_if(queue.hosts, [&](std::size_t host) { return context.lacks_filter(host); });
-  std::vector<Auditor> auditors(kConcurrentAuditCount, Auditor(context, benign_driver, queue));
+  std::vector<Auditor> auditors(
+      std::max(kMinConcurrentAuditCount, kConcurrentAuditsPerCore * count_usable_cores()),
+      Auditor(context, benign_driver, queue));
   for (Auditor& auditor : auditors) auditor.audit_next_host();
   context.wait_for_sessions();
   if (!queue.hosts.empty()) {

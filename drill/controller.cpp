@@ -4,6 +4,7 @@
 #include "drill/benign_driver.h"
 #include "drill/client.h"
 #include "drill/clock_sync.h"
+#include "drill/cpu_sampler.h"
 #include "drill/disk_faults.h"
 #include "drill/fault_injector.h"
 #include "drill/fleet_files.h"
@@ -79,6 +80,7 @@ Json describe_scenario(const DrillPlan& plan, const ServiceIdentity& identity) {
           {"detector_count", options.scenario.detector_count},
           {"flooding", !options.scenario.is_flooding_disabled},
           {"loss", options.loss_share},
+          {"wan_round_trip_ms", to_milliseconds(options.wan.round_trip.value_or(0s))},
           {"scan_load", options.wan.scan_load},
           {"deadline_ms", options.deadline ? Json(to_milliseconds(*options.deadline)) : Json()},
           {"origin", plan.layout.origin},
@@ -111,6 +113,7 @@ class Controller {
     }
     WormDriver worm(context_);
     BenignDriver benign(context_);
+    CpuSampler cpu_sampler(context_);
     start_polling(benign);
     wait_for_outbreak_end(faults);
 
@@ -120,8 +123,10 @@ class Controller {
     faults.cancel_faults();
     audit_fleet(benign);
     if (!plan_.is_multi_machine()) return;
-    context_.loop.run_until(get_earliest_audit_time() + kLingerTime +
-                            kLingerTimePerHost * static_cast<int>(plan_.local_hosts.size()));
+    context_.loop.run_until(
+        get_earliest_audit_time() +
+        plan_.options.linger_time.value_or(
+            kLingerTime + kLingerTimePerHost * static_cast<int>(plan_.local_hosts.size())));
     context_.record.add_event("machine_stopped");
     require_success(context_.record.sync_events());
   }
@@ -297,7 +302,9 @@ FleetHistory run_drill(DrillPlan plan) {
   EventLoop loop;
   const ServiceIdentity identity = require_success(identify_service(plan, loop));
   Record record = require_success(open_record(plan, identity));
-  if (!record.get_interruption_time()) {
+  if (record.get_interruption_time()) {
+    require_success(update_loader_paths(plan, directory.get_path()));
+  } else {
     require_success(write_fleet_files(plan, directory.get_path()));
     if (plan.is_multi_machine()) require_success(sync_file_system(directory.get_path()));
   }

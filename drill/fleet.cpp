@@ -30,7 +30,7 @@ bool is_recorded(const Json& event) {
   static const std::set<std::string> names = {
       "execution_filter_hit", "service_started", "service_crashed", "alert_raised",
       "alert_verified",       "filter_derived",  "filter_enforced", "filter_saved",
-      "filter_unsaved",       "gate_opened",     "gate_closed"};
+      "filter_unsaved",       "gate_opened",     "gate_closed",     "alert_forwarded"};
   return names.contains(event.value("event", ""));
 }
 
@@ -60,8 +60,10 @@ Result<ServiceIdentity> identify_build(const DrillPlan& plan, EventLoop& loop, b
                              .placements = {plan.placements[plan.local_hosts.front()]},
                              .local_hosts = {0},
                              .toy = plan.toy,
-                             .loader_socket = plan.loader_socket};
+                             .loader_socket = plan.loader_socket,
+                             .library_directory = plan.library_directory};
   single_host_plan.options.machine_index = plan.options.machine_index;
+  single_host_plan.options.uses_windows_services = plan.options.uses_windows_services;
   single_host_plan.options.scenario.seed = ~plan.options.scenario.seed;
   const TemporaryDirectory directory;
   TOCSIN_RETURN_IF_ERROR(write_fleet_files(single_host_plan, directory.get_path()));

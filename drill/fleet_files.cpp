@@ -26,16 +26,24 @@ std::string format_host_config(const DrillPlan& plan, const Path& directory, std
   if (plan.is_attached(host)) {
     config = fmt::format("loader_socket = {}\n{}data_path = \"kernel\"\ncapture_bytes = {}\n",
                          Json(plan.loader_socket.string()).dump(), config, kCaptureBytes);
+    if (toy.protocol.transport == Transport::Tls) {
+      config += fmt::format("environment = [{}]\n",
+                            Json("LD_LIBRARY_PATH=" + plan.library_directory.string()).dump());
+    }
+  }
+  const bool is_windows = plan.layout.hosts[host].is_windows;
+  const bool is_windows_service = is_windows && plan.options.uses_windows_services;
+  if (!is_windows_service) {
+    config += fmt::format("working_directory = {}\n",
+                          Json(get_marker_log_path(directory, host).parent_path().string()).dump());
   }
   config += fmt::format(
-      "listen = \"{}\"\nworking_directory = {}\n{}",
-      to_string(plan.placements[host].service_endpoint),
-      Json(get_marker_log_path(directory, host).parent_path().string()).dump(),
+      "listen = \"{}\"\n{}", to_string(plan.placements[host].service_endpoint),
       // Wine's server scans all pending polls for each socket event. With thousands of held
       // connections it falls behind new ones, so these wait in the listen backlog instead.
-      plan.layout.hosts[host].is_windows
-          ? "max_connection_count = 64\n" + require_success(select_windows_toy(keys))
-          : keys);
+      is_windows ? "max_connection_count = 64\n" +
+                       require_success(select_windows_toy(keys, is_windows_service))
+                 : keys);
   if (plan.options.scenario.is_flooding_disabled) config += "\n[overlay]\nflooding = false\n";
   return config;
 }
@@ -62,6 +70,18 @@ Result<> write_fleet_files(const DrillPlan& plan, const Path& directory) {
     const Path marker_log_path = get_marker_log_path(directory, host);
     create_directories(marker_log_path.parent_path());
     TOCSIN_RETURN_IF_ERROR(write_file(marker_log_path, ""));
+  }
+  return {};
+}
+
+Result<> update_loader_paths(const DrillPlan& plan, const Path& directory) {
+  for (const std::size_t host : plan.local_hosts) {
+    if (!plan.is_attached(host)) continue;
+    const Path path = get_host_config_path(directory, host);
+    TOCSIN_ASSIGN_OR_RETURN(config, read_file(path));
+    const std::string common_keys = config.substr(0, config.find("loader_socket = "));
+    TOCSIN_RETURN_IF_ERROR(
+        write_file(path, common_keys + format_host_config(plan, directory, host)));
   }
   return {};
 }

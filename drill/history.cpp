@@ -3,14 +3,23 @@
 namespace tocsin::drill {
 namespace {
 
+// Applies the first event of its name for the first bug.
+void apply_first_event(HostHistory& host, const std::string& name, const Json& event) {
+  constexpr std::string_view kHostPrefix = "host-";
+  if (name == "alert_verified") host.first_check = event;
+  if (name == "filter_saved") host.first_commit_ms = event.value("commit_ms", 0.0);
+  if (const std::string sender = event.value("sender", ""); sender.starts_with(kHostPrefix))
+    host.first_sender = std::stoul(sender.substr(kHostPrefix.size()));
+}
+
 void apply_bug_event(FleetHistory& history, HostHistory& host, const std::string& name,
                      const Json& event) {
   const Json& bug_ids = history.get_bug_ids(&host - history.hosts.data());
   const auto entry = std::find(bug_ids.begin(), bug_ids.end(), event.at("filter_id"));
   if (entry != bug_ids.end() && host.role == "vulnerable") {
-    host.bug_event_times.at(entry - bug_ids.begin()).try_emplace(name, get_event_time(event));
-    if (name == "alert_verified" && entry == bug_ids.begin() && host.first_check.empty())
-      host.first_check = event;
+    auto& event_times = host.bug_event_times.at(entry - bug_ids.begin());
+    if (event_times.try_emplace(name, get_event_time(event)).second && entry == bug_ids.begin())
+      apply_first_event(host, name, event);
     if (name == "filter_saved") host.last_saved_time = get_event_time(event);
   } else if (name == "filter_enforced") {
     ++host.unexpected_filter_count;
@@ -58,6 +67,10 @@ bool apply_host_event(FleetHistory& history, HostHistory& host, const std::strin
                       const Json& event) {
   const UnixTime time = get_event_time(event);
   if (event.contains("is_agent_event")) host.last_agent_event_time = time;
+  if (name == "gate_opened") {
+    for (GateClosure& closure : host.gate_closures)
+      closure.open_time = std::min(closure.open_time, time);
+  }
   // A trigger that was forwarded before the alert can reach the service after its patch. That ends
   // the process as a crash would have, and is subject to the same limit.
   if (name == "execution_filter_hit") {
@@ -75,7 +88,7 @@ bool apply_host_event(FleetHistory& history, HostHistory& host, const std::strin
     for (ServiceOutage& outage : host.outages)
       outage.ready_time = std::min(outage.ready_time, time);
   } else if (name == "gate_closed") {
-    host.gate_closure_times.push_back(time);
+    host.gate_closures.push_back({time, event.value("reason", "")});
   } else if (name == "benign_failed") {
     host.benign_failures.push_back({UnixTime(event.at("sent_unix_ns").get<std::int64_t>()), time,
                                     event.at("has_wrong_reply"), event.at("error"),

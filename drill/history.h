@@ -33,6 +33,12 @@ struct ServiceOutage {
   UnixTime ready_time = kNever;
 };
 
+struct GateClosure {
+  UnixTime time{};
+  std::string reason;
+  UnixTime open_time = kNever;
+};
+
 struct HostFault {
   std::string text;
   bool interrupts_service = false;
@@ -60,8 +66,10 @@ struct HostHistory {
   std::string address;
   // For each bug, the first time of each agent event that names it, such as "filter_saved".
   std::array<std::map<std::string, UnixTime>, kMaxBugCount> bug_event_times;
-  Json first_check = Json::object();  // The first "alert_verified" event of the first bug.
-  UnixTime last_saved_time{};         // Later than the first if the host lost its store.
+  Json first_check = Json::object();        // The first "alert_verified" event of the first bug.
+  std::optional<std::size_t> first_sender;  // Of the alert of that check.
+  double first_commit_ms = 0;
+  UnixTime last_saved_time{};  // Later than the first if the host lost its store.
   UnixTime last_agent_event_time{};
   std::size_t unexpected_filter_count = 0;
   UnixTime infection_time = kNever;
@@ -70,7 +78,7 @@ struct HostHistory {
   std::vector<ServiceOutage> outages;
   std::vector<HostFault> faults;
   std::vector<BenignFailure> benign_failures;
-  std::vector<UnixTime> gate_closure_times;
+  std::vector<GateClosure> gate_closures;
   std::optional<std::string> audit_error;  // Absent if not audited; empty if the audit passed.
   Json status = Json::object();            // Counters from the agent, read before the audit.
 

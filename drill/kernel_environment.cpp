@@ -1,5 +1,7 @@
 #include "drill/kernel_environment.h"
 
+#include <dlfcn.h>
+#include <openssl/ssl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -8,6 +10,7 @@
 #include "loader/linux/loader_client.h"
 #include "platform/linux/process/process_control.h"
 #include "platform/local_socket.h"
+#include "tls_hooks/linux/probe_directory.h"
 
 namespace tocsin::drill {
 namespace {
@@ -39,7 +42,19 @@ Result<> KernelEnvironment::enter_cgroup() {
   return write_file(cgroup_ / "cgroup.procs", "0");
 }
 
+// A toy whose library is missing here cannot detect, and its status says so.
+void KernelEnvironment::copy_tls_libraries() const {
+  Dl_info own_library{};
+  if (dladdr(reinterpret_cast<const void*>(&SSL_new), &own_library) == 0) return;
+  const Path system_directory = Path(own_library.dli_fname).parent_path();
+  std::error_code error;
+  for (const char* name : {"libssl.so.3", "libgnutls.so.30"})
+    std::filesystem::copy_file(system_directory / name, get_library_directory() / name, error);
+}
+
 Result<> KernelEnvironment::start_loader() {
+  copy_tls_libraries();
+  setenv(kProbeDirectoryVariable, get_library_directory().c_str(), 1);
   TOCSIN_RETURN_IF_ERROR(start_background_loader(get_loader_socket(), {"--cgroup-root", cgroup_}));
   TOCSIN_ASSIGN_OR_RETURN(connection, connect_local_socket(get_loader_socket()));
   loader_connection_ = std::move(connection);
@@ -77,6 +92,7 @@ Result<std::unique_ptr<KernelEnvironment>> prepare_data_path(DrillPlan& plan) {
   Result<std::unique_ptr<KernelEnvironment>> environment = KernelEnvironment::create();
   if (environment) {
     plan.select_kernel_path((*environment)->get_loader_socket());
+    plan.library_directory = (*environment)->get_library_directory();
     return environment;
   }
   if (!requested.empty()) return make_error("--data-path=kernel: {}", environment.error().message);

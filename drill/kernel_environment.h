@@ -20,12 +20,16 @@ class KernelEnvironment {
   ~KernelEnvironment();
 
   [[nodiscard]] Path get_loader_socket() const { return directory_.get_path() / "loader.sock"; }
+  // Has copies of the TLS libraries. The loader probes no other file.
+  [[nodiscard]] const Path& get_library_directory() const { return libraries_.get_path(); }
 
  private:
   [[nodiscard]] Result<> enter_cgroup();
+  void copy_tls_libraries() const;
   [[nodiscard]] Result<> start_loader();
 
   TemporaryDirectory directory_;
+  TemporaryDirectory libraries_;
   Path cgroup_;
   FileDescriptor loader_connection_;  // Keeps the loader running while no host does.
 };

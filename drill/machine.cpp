@@ -42,6 +42,11 @@ Result<> sync_file_system(const Path& directory) {
   return {};
 }
 
+int count_usable_cores() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : 1;
+}
+
 CpuTimes read_cpu_times() {
   // proc(5): user, nice, system, idle, iowait, irq, softirq, steal.
   std::array<std::uint64_t, 8> ticks{};

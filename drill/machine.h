@@ -21,6 +21,9 @@ void raise_own_priority();
 // Makes everything on the file system of `directory` durable.
 [[nodiscard]] Result<> sync_file_system(const Path& directory);
 
+// The size of this process's CPU affinity mask.
+[[nodiscard]] int count_usable_cores();
+
 // Cumulative clock ticks of all CPUs.
 struct CpuTimes {
   std::uint64_t total = 0;

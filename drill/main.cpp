@@ -34,6 +34,10 @@ void add_run_options(CLI::App& parser, DrillOptions& options) {
                 "One of them catches the first trigger")
       ->needs(windows);
   parser
+      .add_flag("--windows-service", options.uses_windows_services,
+                "Their toy runs under the service control manager")
+      ->needs(windows);
+  parser
       .add_option("--benign-rate", options.benign_sessions_per_second,
                   "Benign sessions per second, over the whole fleet and mostly to a few hosts")
       ->check(CLI::Range(1, 100'000))
@@ -92,6 +96,11 @@ void add_machine_options(CLI::App& parser, DrillOptions& options) {
                   "First port on each machine; a host uses two, and the controller the one before")
       ->check(CLI::Range(1025, 16382))
       ->capture_default_str()
+      ->needs(machines);
+  scenario::add_duration_option(
+      parser, "--linger", options.linger_time,
+      "Time after --duration for which the agents outlast the audit, so that "
+      "slower machines keep their leases (default: 10s + 200ms per local host)")
       ->needs(machines);
   machines->needs("--machine-index", "--start-time", "--directory", "--record");
   machines->excludes("--windows", "--loss", "--wan-mbit", "--wan-rtt", "--wan-loss", "--scan-load",

@@ -12,11 +12,20 @@ constexpr std::size_t kMaxHostsPerMachine = 4000;
 constexpr std::size_t kPortLimit = 16384;
 constexpr std::size_t kFirstAttachedPort = 10000;
 constexpr std::size_t kHostsPerSubnet = 250;
+// A site has a /20 network of loopback addresses, which holds kMaxHostsPerMachine hosts.
+constexpr std::size_t kSubnetsPerSite = 16;
+constexpr std::size_t kSitesPerRow = 250;  // The second byte of an address selects among these.
+
+std::string format_address(std::size_t site, std::size_t subnet, std::size_t last_byte) {
+  return fmt::format("127.{}.{}.{}", site % kSitesPerRow + 1,
+                     site / kSitesPerRow * kSubnetsPerSite + subnet, last_byte);
+}
 
 struct Machine {
   std::size_t index = 0;
   std::string address;
-  std::size_t site = 0;
+  std::size_t site = 0;  // The first of its site_count sites.
+  std::size_t site_count = 1;
 };
 
 // Parses ADDRESS[@SITE] entries and orders them by site. Sites are numbered as they first appear.
@@ -42,15 +51,19 @@ Result<std::vector<Machine>> parse_machines(const std::vector<std::string>& entr
   return machines;
 }
 
-// Without @SITE names, --sites divides the machines into equal groups.
+// Without @SITE names, --sites divides the machines into equal groups, or each machine into sites.
 Result<> assign_sites(std::vector<Machine>& machines, std::size_t site_count) {
   const std::size_t named_count = machines.back().site + 1;
   if (site_count == 0 || site_count == named_count) return {};
-  if (named_count > 1 || site_count > machines.size()) {
+  if (named_count > 1) {
     return make_error("--sites={} does not fit --machines, which has {} machines in {} sites",
                       site_count, machines.size(), named_count);
   }
-  for (Machine& machine : machines) machine.site = machine.index * site_count / machines.size();
+  for (Machine& machine : machines) {
+    machine.site = machine.index * site_count / machines.size();
+    machine.site_count =
+        std::max<std::size_t>((machine.index + 1) * site_count / machines.size() - machine.site, 1);
+  }
   return {};
 }
 
@@ -63,15 +76,19 @@ Result<> place_on_machines(DrillPlan& plan) {
                       options.machine_index, host_count, machines.size());
   }
   TOCSIN_RETURN_IF_ERROR(assign_sites(machines, options.scenario.site_count));
-  std::vector<std::size_t> site_sizes(machines.back().site + 1);
+  std::vector<std::size_t> site_sizes(machines.back().site + machines.back().site_count);
   for (const Machine& machine : machines) {
     const std::size_t share = (host_count + machine.index) / machines.size();
     if (options.base_port + 2 * share > kPortLimit) {
       return make_error("--base-port={} with {} hosts on one machine needs ports above {}",
                         options.base_port, share, kPortLimit - 1);
     }
-    site_sizes[machine.site] += share;
+    if (share < machine.site_count) {
+      return make_error("--sites={} with --hosts={} leaves a site of machine={} empty",
+                        site_sizes.size(), host_count, machine.index);
+    }
     for (std::size_t index = 0; index < share; ++index) {
+      ++site_sizes[machine.site + index * machine.site_count / share];
       const Endpoint peer{machine.address,
                           static_cast<std::uint16_t>(options.base_port + 2 * index)};
       const Endpoint service{is_loopback(peer) ? peer.address : "127.0.0.1",
@@ -91,8 +108,8 @@ Result<> place_on_loopback(DrillPlan& plan) {
   }
   TOCSIN_ASSIGN_OR_RETURN(layout, scenario::plan_fleet(plan.options.scenario));
   for (std::size_t host = 0; host < layout.hosts.size(); ++host) {
-    const std::string address = fmt::format("127.{}.{}.{}", layout.hosts[host].site + 1,
-                                            host / kHostsPerSubnet, host % kHostsPerSubnet + 1);
+    const std::string address =
+        format_address(layout.hosts[host].site, host / kHostsPerSubnet, host % kHostsPerSubnet + 1);
     plan.placements.push_back({0, {address, kPeerPort}, {address, kServicePort}, address});
   }
   plan.layout = std::move(layout);
@@ -118,7 +135,13 @@ void DrillPlan::select_kernel_path(Path socket) {
   }
 }
 
-std::string get_site_network(std::size_t site) { return fmt::format("127.{}.0.0/16", site + 1); }
+std::string get_site_network(std::size_t site) { return format_address(site, 0, 0) + "/20"; }
+
+std::size_t find_address_site(std::uint32_t address) {
+  const std::size_t column = (address >> 16 & 0xff) - std::size_t{1};
+  if (column >= kSitesPerRow) return SIZE_MAX;
+  return (address >> 8 & 0xff) / kSubnetsPerSite * kSitesPerRow + column;
+}
 
 Result<DrillPlan> make_plan(const DrillOptions& options) {
   DrillPlan plan{.options = options};

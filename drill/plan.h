@@ -24,6 +24,7 @@ struct DrillOptions {
   std::string data_path;  // "kernel", "proxy", or empty for the default.
   std::size_t windows_count = 0;
   bool is_origin_windows = false;
+  bool uses_windows_services = false;
   std::size_t benign_sessions_per_second = 100;
   std::optional<std::size_t> host_benign_sessions_per_second;
   Duration check_padding{};
@@ -40,6 +41,7 @@ struct DrillOptions {
   std::vector<std::string> machines;  // Empty for a single-machine drill.
   std::size_t machine_index = 0;
   std::int64_t start_unix_seconds = 0;
+  std::optional<Duration> linger_time;
   std::uint16_t base_port = 8000;
 };
 
@@ -60,7 +62,8 @@ struct DrillPlan {
   std::vector<hostile::Behaviour> behaviours;
   std::vector<Fault> faults;
   std::shared_ptr<Toy> toy;
-  Path loader_socket;  // Empty on the proxy path.
+  Path loader_socket;      // Empty on the proxy path.
+  Path library_directory;  // See KernelEnvironment.
 
   [[nodiscard]] bool is_multi_machine() const { return !options.machines.empty(); }
   [[nodiscard]] bool is_local(std::size_t host) const {
@@ -83,5 +86,7 @@ struct DrillPlan {
 
 // The CIDR network that holds the hosts of a site in a single-machine drill.
 [[nodiscard]] std::string get_site_network(std::size_t site);
+// The inverse. Returns SIZE_MAX for an address outside all such networks.
+[[nodiscard]] std::size_t find_address_site(std::uint32_t address);
 
 }  // namespace tocsin::drill

@@ -4,6 +4,7 @@
 
 #include "drill/report_details.h"
 #include "drill/report_latencies.h"
+#include "drill/report_phases.h"
 #include "scenario/summary.h"
 
 namespace tocsin::drill {
@@ -79,11 +80,8 @@ UnixTime find_last_saved_time(const FleetHistory& history, std::size_t bug_index
   UnixTime last_time = history.first_trigger_times.at(bug_index);
   for (const HostHistory& host : history.hosts) {
     const UnixTime saved_time = host.get_saved_time(bug_index);
-    const bool is_delayed =
-        std::any_of(host.faults.begin(), host.faults.end(), [&](const HostFault& fault) {
-          return fault.delays_filter && fault.start_time < saved_time;
-        });
-    if (host.is_honest() && !is_delayed) last_time = std::max(last_time, saved_time);
+    if (host.is_honest() && !is_delayed_by_fault(host, saved_time))
+      last_time = std::max(last_time, saved_time);
   }
   return last_time;
 }
@@ -115,19 +113,24 @@ Json describe_timing(const FleetHistory& history) {
 }
 
 // Once a machine has stopped its agents at the end of the drill, the others may lose their leases.
-std::size_t count_connected_closures(const FleetHistory& history) {
+Json list_connected_closures(const FleetHistory& history) {
   const UnixTime release_time = get_release_time(history);
   UnixTime stop_time = kNever;
   for (const Json& event : history.get_events("machine_stopped")) {
     stop_time = std::min(stop_time, get_event_time(event));
   }
-  std::size_t closure_count = 0;
-  for (const HostHistory& host : history.hosts) {
-    closure_count += std::ranges::count_if(host.gate_closure_times, [&](UnixTime time) {
-      return time >= release_time && time < stop_time && !is_closed_by_fault(host, time);
-    });
+  Json closures = Json::array();
+  for (std::size_t host = 0; host < history.hosts.size(); ++host) {
+    for (const auto& [time, reason, open_time] : history.hosts[host].gate_closures) {
+      if (time < release_time || time >= stop_time || is_closed_by_fault(history.hosts[host], time))
+        continue;
+      closures.push_back(describe_host_location(history, host));
+      closures.back().update({{"time_ms", encode_elapsed_ms(history.first_trigger_times[0], time)},
+                              {"duration_ms", encode_elapsed_ms(time, open_time)},
+                              {"reason", reason}});
+    }
   }
-  return closure_count;
+  return closures;
 }
 
 Json describe_benign_traffic(const FleetHistory& history, scenario::Summary& summary) {
@@ -226,7 +229,8 @@ void add_failures(const FleetHistory& history, const Json& report, scenario::Sum
 FailureCause classify_failure(const HostHistory& host, const BenignFailure& failure) {
   // A restarted service has lost its logins, and correctly refuses their tokens.
   if (failure.has_wrong_reply && !failure.has_reused_login) return FailureCause::Blocked;
-  if (host.infection_time <= failure.end_time) return FailureCause::Infection;
+  // The marker function ends the service, so its clients fail before the drill sees the infection.
+  if (host.infecting_trigger_time <= failure.end_time) return FailureCause::Infection;
   if (overlaps_worm_crash(host, failure)) return FailureCause::WormCrash;
   return is_interrupted(host, failure.start_time, failure.end_time) ? FailureCause::InjectedFault
                                                                     : FailureCause::Blocked;
@@ -238,10 +242,13 @@ Json build_report(const FleetHistory& history) {
   report.update(describe_timing(history));
   report.update(describe_benign_traffic(history, summary));
   report.update(describe_details(history));
-  report.update(describe_host_latencies(history));
+  const std::vector<HostTimeline> timelines = list_timelines(history);
+  report.update(describe_phases(history, timelines));
+  report.update(describe_host_latencies(history, timelines));
+  report["connected_gate_closures"] = list_connected_closures(history);
   report["muted_honest_count"] = count_muted_honest_hosts(history);
   summary.max_sandbox_checks = report.at("max_per_host").value("verified_check_count", 0U);
-  summary.connected_gate_closure_count = count_connected_closures(history);
+  summary.connected_gate_closure_count = report.at("connected_gate_closures").size();
   add_failures(history, report, summary);
   report.update(scenario::encode_summary(summary));
   return report;

@@ -7,10 +7,6 @@ namespace {
 
 using report::list_host_times;
 
-void add_count(Json& object, const std::string& key, std::size_t increment = 1) {
-  object[key] = object.value(key, std::size_t{0}) + increment;
-}
-
 // JSON null orders before every number.
 void keep_maximum(Json& maximum, const Json& value) {
   if (maximum < value) maximum = value;
@@ -113,7 +109,7 @@ Json describe_faults(const FleetHistory& history) {
       Json& description = faults_by_text[fault.text];
       description.update({{"fault", fault.text}, {"trigger_count", 0}, {"reached_bug_count", 0}});
       add_count(description, "host_count");
-      add_count(description, "gate_closure_count", host.gate_closure_times.size());
+      add_count(description, "gate_closure_count", host.gate_closures.size());
       add_count(description, "caught_up_count", host.last_saved_time > fault.end_time ? 1 : 0);
       add_count(description, "reported_unsaved_count",
                 host.get_event_time("filter_unsaved") != kNever ? 1 : 0);
@@ -169,6 +165,28 @@ Json describe_details(const FleetHistory& history) {
                  to_milliseconds(Duration(event.at("error_ns").get<std::int64_t>())));
   }
   return details;
+}
+
+Json describe_host_location(const FleetHistory& history, std::size_t index) {
+  const HostHistory& host = history.hosts.at(index);
+  Json description{
+      {"name", fmt::format("host-{}", index)}, {"site", host.site}, {"machine", host.machine}};
+  for (const Json& event : history.get_events("resources_measured")) {
+    if (event.value("machine", 0U) != host.machine) continue;
+    for (const char* key : {"cpu_busy_percent", "cpu_steal_percent"})
+      description[key] = event.at("resources").value(key, Json());
+  }
+  return description;
+}
+
+void add_count(Json& object, const std::string& key, std::size_t increment) {
+  object[key] = object.value(key, std::size_t{0}) + increment;
+}
+
+bool is_delayed_by_fault(const HostHistory& host, UnixTime saved_time) {
+  return std::any_of(host.faults.begin(), host.faults.end(), [&](const HostFault& fault) {
+    return fault.delays_filter && fault.start_time < saved_time;
+  });
 }
 
 bool is_protected(const FleetHistory& history, const HostHistory& host) {

@@ -63,6 +63,7 @@ void ResourceMonitor::record_usage(DrillContext& context) {
   usage_["host_pss_mib"] = max_pss_mib;
   usage_["machine_peak_memory_mib"] = initial_available_mib_ - minimum_available_mib_;
   context.record.add_event("resources_measured", {{"machine", context.plan.options.machine_index},
+                                                  {"core_count", count_usable_cores()},
                                                   {"resources", usage_}});
 }
 

@@ -16,9 +16,8 @@ constexpr std::size_t kIpHeaderBytes = 20;
 constexpr std::size_t kSourceOffset = 12;
 constexpr std::size_t kDestinationOffset = 16;
 
-// The inverse of get_site_network().
 std::size_t read_site(ByteView packet, std::size_t address_offset) {
-  return load_big_endian<std::uint8_t>(packet.substr(address_offset + 1)) - std::size_t{1};
+  return find_address_site(load_big_endian<std::uint32_t>(packet.substr(address_offset)));
 }
 
 }  // namespace

@@ -36,15 +36,19 @@ Result<> choose_windows_hosts(const DrillOptions& options, scenario::FleetLayout
   return {};
 }
 
-Result<std::string> select_windows_toy(std::string service_config) {
+Result<std::string> select_windows_toy(std::string service_config, bool is_service) {
   const std::string directory = get_sibling_path("toys/");
   const std::size_t begin = service_config.find(directory);
   if (begin == std::string::npos) return make_error("--windows: this toy has no Windows build");
   const std::string path = service_config.substr(begin, service_config.find('"', begin) - begin);
-  const Path program = get_windows_path("toys") / (path.substr(directory.size()) + ".exe");
+  const std::string name = (is_service ? "service-" : "") + path.substr(directory.size());
+  const Path program = get_windows_path("toys") / (name + ".exe");
   if (!exists(program))
     return make_error("--windows: this toy has no Windows build {}", program.string());
-  return service_config.replace(begin, path.size(), "Z:" + program.string());
+  if (!is_service) return service_config.replace(begin, path.size(), "Z:" + program.string());
+  const std::size_t line_begin = service_config.rfind('\n', begin) + 1;
+  return service_config.replace(line_begin, service_config.find('\n', begin) - line_begin,
+                                fmt::format("windows_service = \"{}\"", name));
 }
 
 std::vector<std::string> build_wine_command(const Path& config_path) {

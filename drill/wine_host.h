@@ -12,8 +12,8 @@ namespace tocsin::drill {
                                             scenario::FleetLayout& layout);
 
 // Replaces the toy's executable in the keys of a [[service]] table. Fails if it has no Windows
-// build.
-[[nodiscard]] Result<std::string> select_windows_toy(std::string service_config);
+// build. With is_service, `windows_service` replaces the whole command.
+[[nodiscard]] Result<std::string> select_windows_toy(std::string service_config, bool is_service);
 
 // The command takes control requests on its standard input.
 [[nodiscard]] std::vector<std::string> build_wine_command(const Path& config_path);

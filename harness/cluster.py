@@ -22,6 +22,9 @@ TOCSIN = BINARY_DIRECTORY / "tocsin"
 TIMEOUT_SECONDS = 60.0
 # Below the kernel's ephemeral range, so that no outgoing connection takes a stopped host's port.
 PORT_RANGE = range(20000, 32000)
+# A uprobe affects every process that maps its file, so no test probes the machine's own libraries.
+PROBE_DIRECTORY = "/opt/probed"
+os.environ.setdefault("TOCSIN_PROBE_DIRECTORY", PROBE_DIRECTORY)
 
 Value = TypeVar("Value")
 
@@ -80,7 +83,10 @@ class PortReservations:
 
     def reserve_ports(self, count: int = 1) -> int:
         """Return the first of `count` consecutive ports."""
+        lock_count = len(self.locks)
         while True:
+            while len(self.locks) > lock_count:  # Those of a failed attempt.
+                self.locks.pop().close()
             first_port = secrets.choice(PORT_RANGE[:-count])
             if all(self.try_reserve_port(first_port + offset) for offset in range(count)):
                 return first_port

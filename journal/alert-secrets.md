@@ -57,8 +57,34 @@ The large increases are in services whose replicas are slow to replace, and for 
 - Searching the configuration only around a request's values missed passwords that consist of delimiters and short parts, and those with an escaped quote. A model tester found both.
   Likely passwords are now searched in the whole input.
 
+## Data inside a needed field
+
+The field that chooses an effect is needed, so the search left it whole: a percent-encoded formula, a base64 stream, an uploaded library. A second pass now divides it, and proves each accepted trial.
+
+| Field | Choice |
+|---|---|
+| Formula | Words between punctuation, escaped or not, except constants of the code |
+| Java stream | Only its strings. Words would have included each class and field name, at one JVM replay for each rejection. Numbers and block data stay. |
+| Library | Overwriting the bytes after its last segment would have left its own data. It is replaced by a library whose constructor returns, so the alert holds no client's code either. |
+
+In the services of [the coverage trial](coverage-trial.md), all three alerts lost their planted value. The second host had its filter after 0.9 s instead of 0.7 for the formula, 2.5 instead of 1.5 for the library, and 12.9 instead of 7.5 for
+the JVM. These are single runs of real processes on three shared cores, at a load average of about 125 instead of 50, so they are no comparison. The pass costs at least two replays if it finds a value.
+Base64 that is itself percent-encoded, and the fields of the four older types, get no second pass.
+
 ## Core dumps
 
 A `core_pattern` pipe gets a replica's memory unless `RLIMIT_CORE` is exactly 1. Under a hard limit of 0, version 0.5.0 replaced a signal without a handler by SIGKILL, but a second thread could remove
 the handler between the check and the delivery. A replica that is not dumpable hides its `/proc` entries from the tracer. So that combination now starts no replica, and the packaged unit never has it.
 Linux 6.16's socket patterns (`@`) were not examined.
+
+## Failed fixes up to 0.5.0
+
+| Attempt | Result |
+|---|---|
+| Keep whatever may be the exploit, and replace only the best match of a login | Passwords that were pipelined, long, punctuated or mistyped first were flooded despite `replica.login`. |
+| Replace each credential, or overwrite all its letters | An overflow by a password that must start with `token` gave no alert. |
+| Keep the needed letters if they are under half of the value | A long Basic user name made a valid password less than half. The limit became five letters, and that exploit gave no alert. |
+| A reference by an 8-bit hash, without a salt | 20 of 100 passwords of one length resolved to another word, and stayed in the alert. |
+| Every word of the environment becomes a reference | Peers without `SITE=rotterdam` refuted an exploit that needs that word. |
+| A word that any public file contains stays | The C library's table of digits made the PIN `23456789` public. |
+| Keep the replica's value in a binding | A replica shares the signing secret, so the live service accepted the alert's token. |

@@ -90,3 +90,32 @@ Any difference is within the noise.
 
 Under load Samba puts a "pending" message before some replies, live or in the replica. Comparing those by offset failed
 `service test` in 6 of 24 runs, 12 at a time. Binary replies are now aligned at their final message.
+
+## Failed fixes up to 0.5.0
+
+Each rule that told a length field from a handle broke another protocol.
+
+| Attempt | Result |
+|---|---|
+| Compare HTTP/2 replies by offset | HPACK sends a new date as a literal, so frame headers became tokens, and ten clients timed out. Aligning around the inserted part held in 12 of 12 runs, but lost a handle before a list. |
+| A byte before a NUL is no length field | DATA frames have the type 0, so 3 of 8 runs stalled. With frames parsed, none of 24 did. With a `Date` header 2 of 11 still did, and none of 20 once shifted headers were ignored. |
+| Bind a big-endian value that differs by as much as the replies' lengths (7a7e4ae2) | It bound a length prefix, and a variant passed in 4 of 4 runs. Undone. |
+| Bind neither a leading decimal length nor the final delimiter (0bd05f58) | On a Redis pool a variant passed in 4 of 12 runs instead of 3 of 3, but an exploit behind a binary token gave no alert. Undone. |
+| Ignore header fields that start with zeros, if only one Samba reply has an interim message | The test had failed in 4 of 4 runs. It still failed twice under load, and not in 40 runs alone, probably with an unrecognised interim message. |
+| Zeros replace no handle in replies of different lengths (88ed9e58) | An exploit behind a checksum of 0 gave no alert. The rule now covers only handles that an earlier reply has bound. |
+| Compare tokens after decoding | A token that starts with `\/` lost its backslash, and overwriting a bound value made Basic credentials undecodable. |
+| Index the tokens of a session's first 16 replies | A variant passed behind a later login. A larger log only moves that limit, and binding a dropped token to another login would block without proof. |
+| Replay the history for any evicted value | A Redis scan of 20,000 keys took over 30 s instead of 0.3 s. It takes about 1 s since current translations are exempt. |
+
+## A port's several sockets
+
+Replays first reached only a port's first socket. Sessions and alerts now have a `socket_index`, because addresses differ between hosts.
+
+| Attempt | Result |
+|---|---|
+| One index for both address families | A replica or a peer that lacked one socket chose the wrong one, so variants passed and true alerts were refuted. With separate ranges, a first IPv6 socket on one host still did that; a check now tries the neighbouring index. |
+| Replay an IPv6 session on its own socket | Over IPv4, Redis refused the peer `::ffff:127.0.0.1`. A prototype over `::1` gave a filter that the repeated exploit passed, and did not cover screening or UDP. Undone. |
+| Do not freeze a replica for 1 s while it sleeps, so that a late socket opens | It failed for `poll`. Undone. |
+| Wait until it has the live service's number of sockets | `service test` took 2.1 to 2.3 s instead of 0.1 s. Undone; [the virtual clock](virtual-clock.md) solved it. |
+| Input filters block on every socket | They blocked harmless input. When one clean screening run could overrule them (9c435568), the known exploit passed behind a timer. The verifier must now agree. |
+| Report a bypass only if the session's own socket reaches the bug (cbcfb2a3) | Only the first socket could be traced, so 40 of 40 true bypasses went unreported. Undone until [the tracer could replay there](allocators.md). Meanwhile 2,000 benign records gave a false report. |

@@ -17,7 +17,7 @@ The tests mostly wait, and the compilers and the analyzer fill the cores.
 
 | Option | Result |
 |---|---|
-| Stages side by side, with secondary builds and linters at idle priority | Chosen. Secondary builds take turns, because five at once would need more memory than the machine has (estimated). |
+| Stages side by side, with secondary builds and linters at idle priority | Chosen, and later divided into [phases](#phases). Secondary builds take turns, because five at once would need more memory than the machine has (estimated). |
 | All test suites at once | Each run had an intermittent failure, at a load average of 80 to 200. The sanitizers and Windows now follow the main tests. |
 | Relative paths in ccache's keys | Chosen. A second checkout builds in under a minute. |
 | Earlier releases built once, in the user's cache directory | Chosen. It saves 2 to 3 minutes for each. |
@@ -26,8 +26,25 @@ The tests mostly wait, and the compilers and the analyzer fill the cores.
 | Fewer nodes for the analyzer, or lint of changed files only | Rejected, because they find less. |
 | Batches of tests for each pytest worker | One worker got most drills, and finished minutes after the others. Tests are now handed out singly, with three drills at once. |
 
-With the caches, the main tests take about 10 minutes, the sanitized unit tests over 10 and the known bugs 3, so the target of 20 minutes is not met. The sanitized
-simulations dominate: the longest takes 387 s on loaded cores. Without the caches, the compilers and the analyzer alone need about 20 minutes of 32 cores, so a first run on a new machine takes longer.
+## Phases
+
+One run of unchanged code failed twelve tests. For its first eight minutes everything took about eight times as long as usual: the linters needed 526 s instead of 109 with the same cache,
+and a filter of `freight` 11 s. Afterwards the speed was normal. The cause was not found. The same phase from a fresh clone did not repeat it, and the compiler cache had no new entries.
+The first guess, that clang-tidy had starved the tests, was wrong: it had checked four files.
+
+| Option | Result |
+|---|---|
+| Repeat failed tests | Rejected. It would hide real intermittent faults, of which several have been found this way. |
+| Longer default timeouts | Rejected. Some tests tell a prompt retry from one after a minute by that timeout. |
+| Wait until the machine seems fast | Rejected. It needs a threshold for each machine, and a symptom that was never seen. |
+| Builds, linters and simulations first, and then the tests in real time | Chosen. A slow start only lengthens the first phase, and no test shares the cores with a compiler. Each stage also reports its CPU steal. |
+| Sanitized builds with `-O2` instead of `-O1` | Chosen. One simulation takes 103 s of CPU time instead of 151. |
+| No stack traces for ASan's allocations, and a small quarantine | 134 and 120 s against 138. Not adopted, because reports lose detail. |
+
+With the caches the four phases add up to about 27 minutes (644, 576, 392 and 31 s, from two runs), so the target of 20 is not met. The sanitized simulations need 11,000 s of CPU time, the main tests almost 10 minutes and Windows 6.
+Running those side by side would meet it, at the price of the failures above. Without the caches, the compilers and the analyzer alone need over 20 minutes of 32 cores.
+
+Phases do not protect against a later slow period. With 15% CPU steal, one checkpoint test then took 5 s instead of 0.2, and failed because its replica was replaced.
 
 ## Strict expected failures
 

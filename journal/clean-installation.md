@@ -84,7 +84,20 @@ So the explanation is incomplete. The next step is to record the bytes that the 
 the unchanged code passed.
 
 At dc084b05 an ordinary user followed the README on a new root again. `./run`, the four local hosts, and the package's installation,
-enrolment and purge worked; systemd was not booted there. `./test` [lacked a package](bug-node-header-missing.md).
+enrolment and purge worked; systemd was not booted there. `./test` lacked `libnode-dev`, so twelve tests timed out: the development machine had another vendor's Node.js.
 
 Smaller matters that remain: `Can verify` is `no` without a reason while the first replica starts, and a failed
 `service test` prints `Traceable: no` although it did not try.
+
+## Version 0.6.0
+
+An ordinary user with `sudo` cloned a `file://` URL on a new `debootstrap` root under `systemd-nspawn`, without booting it. The compiler cache had no hits. `./run` installed its packages, built with 75 CPU minutes,
+and passed its drill. At 9641a0bc `./test` passed every unit test that needs no root, and failed 20 of 1,689 system tests, all through faults of the tests:
+
+| Tests | Cause | Fix |
+|---|---|---|
+| 18 of effects and runtimes | They used the kernel path without root. CI runs as root, so it never showed. | The fixture skips them, as the other 376 are skipped. |
+| A read-only data directory | A user namespace may not clear `nosuid` and `nodev` of the container's `/tmp`. | The mount keeps them. |
+| A lookup of `/run/lock` | A container that has not booted has none, so the refutation was right. | Skipped there. |
+
+The affected files then passed there; the whole of `./test` was not repeated. Both packages installed, and their `tocsin drill --hosts 8` passed with the checkout moved away.

@@ -75,3 +75,54 @@ of 40 to 150. They are single runs, and the same build varied by a factor of thr
 At the higher load, Java and Node were probably still in their first reviews. The lasting loss equals that of 0.5.0 in C, so it is
 attributed to screening, which runs each request in a replica first; that was not measured separately. A failed `execve` costs no restart, so a service whose only bugs are
 critical calls could skip screening until a variant arrives.
+
+## Compressed names
+
+A review cleared a call whose added program it could not find in the input, so a variant with a zlib label ran. Inflating the input would cover one format, and chunking defeats it. Searching the replica's memory finds every short name by chance.
+A call of high risk now fails if the build names its first program but not the added one, and the call disappears once the input's high-entropy bytes are overwritten. The first condition shows that the search works for this build, which it
+does not in a JAR file. The last keeps plain requests of a service that composes names. The C library is left out of the search, because it exports `basename`, `sync` and `nice`.
+
+## A periodic job hid an injection
+
+A service whose bug runs a whole command gave no alert beside a periodic job, in about 40% of the attempts. The first guess was load, because the test had failed only on busy cores. Load only delayed the trigger:
+with a pause of 2 s before it, 6 of 6 attempts missed on idle cores. A warm replica is frozen while its clock runs, so the job was overdue, and ran before the request. Its skipped helper had captured output,
+so the proof counted as dependent on it, and a dependent proof of a whole command is no proof.
+
+| Option | Assessment |
+|---|---|
+| Ignore the helpers of other threads | Not built. A pool can log in on one thread and run the command on another, and an event loop has one thread. |
+| Let overdue jobs run before the input, and ignore their helpers | Not built. A job that fetches a token would leave an empty one, and a forged alert would verify. |
+| Let the job's helper hang | Not built. Python's `vfork` can hold the interpreter lock. |
+| Set the replica's clock back | Not built. The kernel's absolute deadlines would all have passed. |
+| **Repeat the proof in a new replica, with its pending sleeps deferred** | Chosen. That is a state which the real service has too. It costs one start, and only for a proof that would otherwise depend on a helper. |
+
+The first version created an additional sandbox for that replica, outside the memory budget. With it, a peer of the Node toy once had no verdict after 60 s, on an overloaded machine where single starts took up to 13 s.
+The cause was not traced, and about 1,300 further checks did not repeat it. The pool now discards its warm replicas instead, and starts one in the usual way.
+
+The new replica covers event loops, unless the request takes longer than the period. A proof that ends in a crash is not repeated, so an overdue job can still contain it needlessly.
+
+## Slow reviews
+
+On a machine that was about eight times slower than usual, a benign call of high risk failed, because its review outlasted the gate's 10 s. That timeout served two purposes: it bounded a review, and it detected an absent agent.
+
+| Option | Assessment |
+|---|---|
+| A longer timeout | Not built. Without the agent, each uncleared call would hold its thread for that long. |
+| A limit on the review's CPU time | Not built. The gate is in another process, and a queued review uses none. |
+| **The agent reports a pending review every 2 s, which restarts the timeout, for up to 2 minutes** | Chosen. With the workers stopped for 12 s, a benign call failed before and runs now. A review under 2 s sends nothing. |
+
+At first only calls that fail after their timeout waited longer. Beside six busy loops on each core, a variant that used the periodic job's program then ran, so familiar calls wait too, with a report every 0.4 s.
+Calls of low risk and familiar effects keep their 2 s, because a longer pause would delay benign requests and starts in every flood.
+
+## Failed fixes of the call policy up to 0.5.0
+
+| Attempt | Result |
+|---|---|
+| Judge only what precedes the client's bytes | A validated `WORD-report` gave a false alert. |
+| Any prefix and suffix confine the name | `"/%s.sh"` ran a script in any directory. |
+| A challenge must make a relative path absolute | That left a name of one byte without random bits. |
+| Literals come from the functions on the stack and their callees | The service's own pipeline was refused in every request. |
+| Try a new check on the sender's input | An alert that named one of the service's own programs left the bug without a check. |
+| Stop sending new programs to the verifier once every bug has a check | A variant ran through a second caller, and another chose the service's own shell. |
+| One grammar for all shells | `command -v`, arrays and a helper named `time` gave false alerts, and `[[` hid an injection. |
+| Answer the first failed lookup of a client's path as if it existed | `realpath` of an output file took that one answer, and hid the program. |

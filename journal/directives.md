@@ -21,3 +21,13 @@ because it issued the directive at the host's stale simulated time, before the p
 
 With real processes on a loaded machine (7785732; a drill of 48 hosts in 4 sites, 30% mixed hostile, seeds 1 to 3),
 `disable-filters --all` disabled the filter on all 33 honest hosts within 1,004, 145 and 82 ms. After `enable-filters` each audit passed.
+
+## Failed fixes up to 0.5.0
+
+| Attempt | Result |
+|---|---|
+| Blind repetition alone | A returning site lacked old directives for minutes. A third of the sends are now lists of keys, with up to 5 kB/s of replies. |
+| Ignore a sender for 10 s after a directive that changed nothing, unless a list excuses it as a copy | The list missed directives that the agent had just loaded. After 3 of 7 restarts, a new one came 10 s late. |
+| A premature directive has no effect, but supersedes | One that was dated a year ahead blocked all others. Once it no longer superseded, a host with a corrected clock kept a cancelled directive in force. |
+| Check a directive's target, except in a cancellation | `reset-mode --service frieght` succeeded. |
+| A longer ID supersedes a directive for its prefix | A wrong last digit hid a directive that was still in effect. |

@@ -120,3 +120,9 @@ Real processes on a busy shared machine, one run each.
 
 One machine adds no WAN delay (this kernel has no netem). The `trickle` behaviour delays whole
 messages and does not split TLS records.
+
+## Wrong guesses up to 0.5.0
+
+- With `kernel.pid_max` at 32,768, the audit of 1,000 hosts took 200 s longer than in 0.4.0, or timed out. More screeners were the first guess, but 0.4.0 starts as many. The cause was three new writer threads
+  for each agent, on top of 28 tasks. They now end after a second without work.
+- After a lost login, the drill excused any reply (15e00fd). It now excuses only the toy's declared refusal.

@@ -106,3 +106,20 @@ Checking the stores of `memcpy` itself, where `memccpy` jumps to it, missed a va
 None of those was built. The check instead reads the files that the service names (9a3c84a). A log would let a client add
 words, so a writable file counts only if it is older than the first alert. Unprivileged code cannot tell who changed a
 file, so a later edit by the operator is refused as well. So is a name that is computed from more than literals and a number.
+
+## Failed fixes up to 0.5.0
+
+| Attempt | Result |
+|---|---|
+| A heap copy's allocation is that of its first byte | `memcpy(buffer + offset, ...)` replaced a neighbour's pointer. |
+| Trust any addend that points to the start of an allocation | GCC at `-Os` subtracts a row in advance, so each correct `table[index - 1]` was a hit. |
+| Trust it only if no other assignment of that register exists | A branch before the copy removed the check. Following the reaching definitions then missed a bias in a frame slot or in cold code, and ended a correct run. |
+| Check a caller's 32-bit offset too (8d2aaf8d) | A correct relative pointer has the same instructions and values as the exploit. Undone. |
+| Seek function pointers at every offset, for packed tables | A small integer passed for the marker's address. An address with one nonzero byte must be aligned. |
+| Key frame records by their stack address | Coroutines that share a stack were killed. The lookup of displaced records then faulted on a realigned frame, and so passed its overflow. |
+| A frame without room in its table goes to the tracer | A recursion of 10,000 frames took 6 s. |
+| Skip nearby writes until the function's next entry | An accept loop never makes one, so nine of ten variants passed screening. |
+| Map the 32 MiB of tables outside `mlockall`'s limit of 8 MiB, in the live service | Replicas did not trace that call, so a worker that checks its result stayed uncovered. |
+| `PTRACE_O_SUSPEND_SECCOMP` for a process that forbids executable mappings | It needs `CAP_SYS_ADMIN`, which the packaged agent lacks. Removed. Mapping the runtime in advance would put executable memory into each confined process of a host without any alert. |
+
+The expected failure for that last case passed now and then, which looked like a wrong status. It was a race with a restart: 0 of 20 plain runs and 3 of 20 after earlier kills were covered, and in all three a variant hit the live check.

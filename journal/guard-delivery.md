@@ -35,3 +35,19 @@ return end-of-stream. All three now record it. A reset after the service's end-o
 
 The drill's and the tests' clients needed no change. A service that crashes with no unread input is closed
 by the kernel without a reset, with or without the guard.
+
+## Failed fixes up to 0.5.0
+
+| Attempt | Result |
+|---|---|
+| Release all held connections at once | After a hold of 5 s, 70 to 145 of 500 clients were answered within 25 s. |
+| Release them by the room in the accept queue | `TCP_DEFER_ACCEPT` made that queue look empty, and with `SO_REUSEPORT` the guard saw only one. A single release queue also let one full socket stop another address. |
+| Retry a closed, unused connection twice | 5 connections ran 15 jobs. |
+| Move it to each next run instead (e05255f) | One empty connection caused 145 crashes in 12 s. |
+| End with FIN by default | After a close, about 485 records were acknowledged and discarded, against 1 directly. |
+| Also reset the sender of a proven exploit | On Windows that discards the replies to its earlier requests. Undone. |
+| A random source port for each UDP flow | 8 to 20 of 300 late replies reached another client. A pool of ports left a window, and refusing clients at its exhaustion would stop a DNS server within minutes. |
+| Send the TLS ticket after the handshake | Clients that send and close reset their connection, and 0 of 20 held records were stored. |
+| Finish the client's handshake before asking the service for its protocol | nginx refused the guard's choice of `grpc-exp`. The first fix still guessed during an attack, with the same result. |
+| Complete the service's handshake first | Resetting an unused one ended an OpenSSL server with SIGPIPE, and a stalled client occupied a serial service for 60 s. |
+| Close that connection after 1 s | A slow client lost the service's first message. The guard now withholds its Finished message. |

@@ -81,26 +81,28 @@ the programs on the oldest kernel. No 5.15 kernel was run.
 
 | Failure | Test |
 |---|---|
-| Events are lost while the consumer is slow | Rings need no consumer. `never_blocks_by_an_input_filter_after_a_gap`, `returns_no_record_that_a_concurrent_writer_has_torn` |
-| A restarted unit loses its programs | `holds_ports_that_open_later_in_a_new_cgroup` |
-| Status is healthy without hooks | `reports_detached_hooks_and_an_ended_loader` |
-| Another product's programs | `coexists_with_the_hooks_of_another_loader`. An exclusive foreign program is untested. |
-| The verifier's limit | `needs_at_most_a_quarter_of_the_verifiers_instruction_limit` |
-| Paged and merged packets | `equals_what_the_service_reads_from_large_and_small_packets`, `passes_an_upload_whose_packets_exceed_what_the_queue_copies` |
-| The queue or its socket overflows, or has no reader | `bounds_a_flood_and_keeps_room_for_other_clients`, `passes_no_exploit_while_the_queue_overflows`, `passes_no_unscreened_input_without_the_firewall` |
-| `daemon-reload` detaches programs; lockdown; a memory limit | No test yet. The links are not systemd's. |
-| A pinned map has an older layout | Open: libbpf refuses a map of another size, and no layout has been released. The first change needs a migration. |
+| 1. Events are lost while the consumer is slow | Rings need no consumer. `never_blocks_by_an_input_filter_after_a_gap`, `returns_no_record_that_a_concurrent_writer_has_torn`. A session with a gap is still screened, and may enter an alert, because a replay proves either by itself. |
+| 2. `daemon-reload` detaches programs | `tests/system/test_unit_independence.py` |
+| 3. A restarted unit loses its programs | `holds_ports_that_open_later_in_a_new_cgroup` |
+| 4. Status is healthy without hooks | `reports_detached_hooks_and_an_ended_loader` |
+| 5. Another product's programs | `coexists_with_the_hooks_of_another_loader`, `refuses_to_load_below_an_exclusive_program_and_leaves_it_attached` |
+| 6. A pinned map has an older layout | `keeps_enforcing_during_an_upgrade_from_another_layout`; see below |
+| 7. Lockdown | `scripts/test-debian-kernel`: protection with `integrity`, and `KernelLockdown` with `confidentiality` |
+| 8. The verifier's limit | `needs_at_most_a_quarter_of_the_verifiers_instruction_limit`: 3,737 instructions on 7.3 and about 20,000 on 6.1. A refused program is an error of the one request that needed it (`test_refused_kernel_programs_are_named_and_change_nothing`). |
+| 9. A probe belongs to an inode | `test_probes_follow_an_updated_library_and_end_with_the_attachment`, `checks_a_process_that_executes_its_updated_program`, `checks_a_process_that_runs_a_replaced_file` |
+| 10. A low limit of locked memory | `test_tocsin_needs_no_locked_memory`. A low `MemoryMax=` has no test; the error of the allocation names it. |
+| 11. Headers outside the linear buffer | `gives_the_same_verdict_wherever_a_packets_buffers_end`, with fragments of 8 bytes |
+| 12. Merged packets | `equals_what_the_service_reads_from_large_and_small_packets`, `passes_an_upload_whose_packets_exceed_what_the_queue_copies`. They use GSO on loopback, and no GRO of a device. |
+| 13. The queue or its socket overflows | `passes_no_exploit_while_the_queue_overflows`, `passes_no_exploit_while_the_queue_is_full_of_held_input`, `bounds_a_flood_and_keeps_room_for_other_clients` |
+| 14. A full queue, or none, lets input pass | The same, `passes_no_exploit_while_no_guard_reads_the_queue` and `passes_no_unscreened_input_without_the_firewall` |
 
-## Throughput
+For another layout, migrating the maps would need code for each pair of versions, and replacing the links in place would leave activated sockets ungated until the first scan.
+So each version has its own pin directory, and the versions run side by side until each service is handed over. The test renames the current version's directory, because no second one exists.
+The maps of the process hooks have no version yet. Their first change needs a directory of its own too; otherwise the new loader fails to start, and the gates stay closed.
 
-The figures are in `docs/data-path.md`. By the server's CPU time, an attached service keeps 88 to 90% of its bare throughput with persistent connections, 83% with one request per
-connection, and 81% for a UDP echo. The proxy keeps 12 to 32%. So TCP is at or just below the required 90%, and far from the target of 97%.
+The QEMU guests run with `-icount` and without sleeping, so their clocks depend only on their own instructions. Eight guests took 67 s and 7 CPU-minutes at a load average
+of 40 to 80. Their single slow CPU exposed two races in tests.
 
-The hooks cost 1.2 to 1.7 µs for each small request on the server's core, and about as much on the client's, which processes loopback input. `perf` shows no single cause:
-`filter_input` and socket storage lead, followed by the parser and nftables' rule evaluation, which every packet of the namespace meets. Untried: per-CPU cursors and counters,
-testing the port before the full parse, and one allocation for a connection's state and head.
+## Further decisions
 
-Wrong guess: that sampling is free because it is budgeted. The first traced replay of a long Redis session competes for the service's core for seconds, and cut three
-runs of 3 s to 54 to 75%. The budget bounds only the average: runs of 20 s kept 89%.
-
-With a filter, Redis is faster than behind the proxy, and the UDP echo slower: each datagram then costs two netlink messages and a wake-up of the loader.
+[Lost input](kernel-lost-input.md) and [throughput](kernel-throughput.md) have their own entries.

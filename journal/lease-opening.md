@@ -126,7 +126,7 @@ At 13b91f18. No other simulator test and no thin-WAN drill was run with these se
 | `fleet_reopens_without_its_witnesses` | 3, and 30001 | Passed; 30001 peaks at 0.79 Mbit/s after the roster change |
 
 The ceiling is still exceeded. In a trace of seed 30001, the first site received 1.07 Mbit/s in one second of the first election,
-which the test does not measure. `EpochVotes` were 80 of the 134 kB. See [the bug's entry](bug-election-traffic.md).
+which the test does not measure. `EpochVotes` were 80 of the 134 kB. See [elections](committee-handover.md#elections).
 
 ## Thin-WAN drills
 

@@ -108,3 +108,16 @@ Real processes on a machine with a load average of 60 to 500.
   three runs before 2b90de0.
 - Across a second bug, bookings timed out 1,311 of 4,740 sessions (one run).
 - Across its first alert, Redis reset about 540 connections, probably the listen queue of the crashed process.
+
+## Failed fixes up to 0.5.0
+
+| Attempt | Result |
+|---|---|
+| A hit is a proof, also after a gap or at a simulated end of the stream | Bodies of long sessions, and requests in two segments, were blocked. |
+| Hold a partial request for one batch, or 100 ms if a part has a reply | A variant passed in over 256 segments, or behind an answered request. With that fixed, two of six passed behind an answered body without a line end. |
+| Run a session's archive only after its head and tail have failed | Of six variants behind an upload of 1 MB, three restarted the service and none was blocked. |
+| Read only connections with pending input | After 6 MB, a subscriber's buffer blocked a thread that held the service's mutex. That looked idle, and variants passed. |
+| Read idle connections without a limit (c2bb8be4) | An endless stream delayed another session by 5 s, and its variant passed. |
+| Stop after 16 MiB without a pause (4c5a5af8) | No pause reset the count, so the limit applied to the total. |
+| A shared replica that is silent for 1 s has stalled | It was awaiting sleeps. With 30 new subscribers, an unrelated request timed out at 10 s. |
+| Repeat the request that opens a UDP reply port in the shared replica | A second upload of one name opens none, so four of four variants passed. |

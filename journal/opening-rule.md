@@ -59,6 +59,16 @@ Earlier attempts shortened the wait to 1.7 s without copies, which doubled the m
 a witness whose reply budget is spent queues requests in silence. Its statement reports that backlog, which now counts as a deferral.
 Letting index requests overdraw the budget had been rejected, because hostile requests could then starve every request for an alert.
 
+## The lone witness again
+
+The remaining 1 in 700 was blamed on late statements above, which was wrong for all four misses of 3,000 fleets that I traced. Each statement came in time, and the host waited for the whole share of 20 s.
+The witness sent its small alert once in 1.5 s and deferred the other requests, and the host asks less often after a deferral. That left about nine copies, which are all lost once in 500.
+Repetitions now get the alert while the witness has used under a quarter of its burst, so hostile repetitions still cannot starve other requests.
+With that change alone, 0 of the same 3,000 fleets opened without the alert, and 0 of 9,000 fresh ones.
+
+Zero is impossible. Take a fleet in which the witness is dead, and one in which it lives and all its datagrams are lost for a time T. The host receives the same in both, so it opens at the same time.
+If that is before T, it lacks the alert in the second. If no T is long enough, one dead host closes the fleet. A test runs both fleets and compares the opening times.
+
 ## Variants
 
 | Option | Result |
@@ -147,5 +157,19 @@ Of the earlier rare seeds, 72285 and 73000 now pass, and so do 60 seeds from 720
 a few ticks. Asking for different entries in one tick had moved only the median, from 780 to 740 ms.
 
 The site that reached 1.06 Mbit/s after a roster change peaks at 0.75 to 0.86 on four of its six seeds; the others were not run. I changed nothing for it, so the gain is probably from
-[the election's fix](bug-election-traffic.md). The start of a real drill of 100 hosts peaked at 0.94 (one run).
-The standby committee of [72 hosts](bug-boosts-starve-closed-hosts.md) opened in 4 of 4 runs beside four simulations on 4 cores, so that failure did not reproduce.
+[the election's fix](committee-handover.md#elections). The start of a real drill of 100 hosts peaked at 0.94 (one run).
+The standby committee of [72 hosts](committee-handover.md#elections) opened in 4 of 4 runs beside four simulations on 4 cores, so that failure did not reproduce.
+
+## Failed fixes up to 0.5.0
+
+| Attempt | Result |
+|---|---|
+| A quorum, and then 0.5 s for the informed witnesses | Gates opened 2.5 to 54 s before the filter. Awaiting each listed alert instead let a withholding witness cost 2.9 s, and a trickling one 20 s. |
+| Every verdict restarts the stall timer | A slow stream of forgeries kept withholding witnesses awaited for over 13 s. |
+| Keep a witness's denial of a claim | It had drawn a variant that it never stored, so the host never got the filter. |
+| A refuted claim of the same build is a lie | A host whose environment hid the bug muted honest peers, and stayed closed for up to 44 s. Once senders were only throttled, status and the drill no longer showed any penalty. |
+| A failed check counts against its sender and its alert | A host's own broken sandbox delayed other services' filters by 35 s, and a repair brought the filter a minute later or never. |
+| A proof on any build makes an alert a duplicate | An updated host never got the filter. |
+| Request each witness's claim for each bug | 36 hosts with a build each needed 20 s to reopen. |
+| One lease for the host | One paused service closed all the others. |
+| Repeat an early demand to a quarter of the relays | On seed 71001 a host served after 1.19 s, against a limit of 1 s. |

@@ -452,3 +452,45 @@ an 80 ms round trip and 5% loss. Four partitions of 8 s cut off one or two machi
 | Tests changed since 88ed689 | The case of `message_bytes` had gone with a message type, and is restored. Other removed assertions follow replaced mechanisms. One is weaker by design: clean clients skip in a severe overload after a live hit. No expected failure remains. |
 
 No form requires shedding, or detects a resent request that runs twice.
+
+## Repetition for version 0.6.0
+
+A model that wrote none of the product ran the check on both data paths, with real processes on four or seven cores of a 32-core machine that other work shared.
+It added P10, the rule that no vulnerable host is shown as patched, and the form `upgrade`. The audits of replica state and screening had always used the proxy; they now follow the form's path.
+
+| Commit | Form, path, seed | Load average | Result |
+|---|---|---|---|
+| f893a02c | `short` proxy 4102; `services` proxy 4104 | 21 to 43 | Passed |
+| f893a02c | `short` kernel 4101; `services` kernel 4103 | 21 to 69 | Failed P2, P7 and P9: the check's first fault below |
+| f893a02c | `short` kernel 4105; 4108 | 41 to 110 | No verdict: a mistake in the new audit; a build without the fixtures |
+| f893a02c | `upgrade` 4106; `services` kernel 4107 | 63 to 95 | Passed |
+| f893a02c | `long` proxy 4109 | 82 to 190 | 6 of 368 saves late, all on hosts that had just restarted; 6 timeouts on a host whose audit kept it cut off for 39 s; one late clone |
+| f893a02c | `long` kernel 4110 | 162 to 233 | 28 of 378 saves late; 366 of 41,176 sessions failed, 324 of them on two hosts that stayed cut off for over a minute; one clone never opened. Services took up to 29 s to start. |
+| f893a02c | Reduced `long` kernel 4111; proxy 4112 | 146 to 442 | Aborted; failed P2, P6 and P8. Stalls of 68 and 50 s, see below. |
+| b6b38ded | `short` and `services` proxy, seed 1, ten times each | 114 to 253 | Passed. Four at a time had exceeded the tester's limit of 5,000 tasks, and 16 of those 20 runs failed. |
+| b6b38ded | `short` kernel 4113; `services` kernel 4114 | 127 to 246 | A false `gate_closed`; passed |
+| c57b97b9 | `short` 4119 and 4115; `services` 4116 and 4120; `upgrade` 4118 | 68 to 118 | Passed |
+| c57b97b9 | `upgrade` 4117 | 68 to 104 | Every promise held, but the evidence of hostile peers was missing |
+| eec88df8 | Reduced `long` kernel 4121; proxy 4122 | 82 to 97 | Passed |
+| eec88df8 | `short` kernel 4113 and `upgrade` 4117, each once after its fix | 74 to 96 | Passed |
+| 9641a0bc | `short` kernel 5211, `services` kernel 5212 and `upgrade` 5213, side by side | 7 to 27 | Passed |
+| 9641a0bc | `long` kernel 5202, alone on 32 cores | 52 | Passed |
+| 9641a0bc | `long` proxy 5201, likewise | 49 | 1 of 401 saves took 3.7 s. That host's agent started 1.3 s before the first proof, its service 2.3 s after it, and the check took 1.4 s. Not fixed. |
+
+The reduced form has `--host-count 20 --hostile-count 6 --faults-per-round 2 --sessions-per-second 100`. The runs of 9641a0bc were made by an author of the product, with the same checker.
+
+Faults of the product:
+
+- After a restart the agent logged `gate_closed` when a further service finished starting, although the others kept serving. That was every one of 14 closures of connected hosts. Fixed by 4dee2984; the rule is unchanged.
+- The regression scripts showed that the first alert could name another bug than the exploit had used (1d10a590), and that status did not warn while a crash was analysed for over 100 s (b6b38ded).
+- During the second stall about 200 tasks of all users waited for the kernel's mount lock, most of the writers being screeners of low priority. The first blocked the removal of a directory.
+  The holder was not identified. We guess that waiters of low priority on saturated cores form a convoy.
+
+Faults of the check:
+
+- A replica of an attached service has the live port's number in its own namespace. The audit of P7 connected to itself and reported an escape, while the live namespace counted no connection. It now uses another attached service's port.
+- An attached command listens until it has stopped, so a client of a killed agent gets a reset instead of a refusal. Both are now excused until the agent starts.
+- On saturated cores a host's next fault can overtake its audit after a power loss. The failed listing looked like three lost filters, which the next listing had. It is now a violation of its own rule.
+- An upgrade resets the counter of penalties, so it is now also read before each upgrade.
+
+Not covered: a killed loader, guard or observer, systemd units, UDP under faults, and an upgrade to the kernel path. System tests have cases of those, without this load.

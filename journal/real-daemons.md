@@ -51,3 +51,20 @@ instead. That alone would make Apache miss `<VirtualHost *:80>`, and vsftpd open
 - Stopping gracefully after the agent's SIGKILL let the next agent start Redis before the old one had saved.
   A lock for each service orders them.
 - A handled fault counts as a crash only if the process ends before `rt_sigreturn`.
+
+## Failed fixes of the replica's environment up to 0.5.0
+
+| Attempt | Result |
+|---|---|
+| After `PR_SET_KEEPCAPS`, `setgroups` always succeeds, for `setpriv` (085a9381) | A daemon that requires it to fail got no replica. |
+| Track `CAP_SETGID`, and emulate version 3 of `capget` (de92839f) | A daemon with an older version dropped that capability. |
+| Clear the capabilities at `setuid`, unless that `prctl` came first (9d66eb26) | Securebits keep them too. One flag for both bits then missed that `SECBIT_NO_SETUID_FIXUP` outlasts an `execve`. |
+| Repeat a proof without any file that is not world-readable | The service's own private file hid an exploit. |
+| Start the stack 96 KiB lower, so that an oversized `read` succeeds (5ab35d4c) | It exhausted a limit of 256 KiB. Adding the padding to the limit (5ed593d4) failed a service that reads it back. |
+| Allow POSIX queues | One without a reader filled up and stalled the replica. |
+| Discard a single task's send to a full queue | A service that `EAGAIN` bounds got a false alert. |
+| Any readable descriptor shows a reader (14f0b380) | With an idle thread, 11 requests took 18 s, and a variant passed. |
+| Remove messages until a task has received one | A periodic reader got a truncated sequence, and 2 to 7 of 20 benign requests were blocked. `QueueBacklog` now keeps them. |
+| Allow three memory files (69a9e2f5) | A service with a fallback passed its probe and failed each later request, so variants passed. Undone. |
+| Substitute files in scratch space for them (c40333cc) | 75 requests filled that space, and a sparse file of 1 GiB or a test of seals hid an exploit. Undone; [substitutes](substitutes.md#memory-files) has the solution. |
+| Preload glibc's `malloc` in place of jemalloc | A correct service that fills `malloc(33)` up to `nallocx`, 48 bytes where glibc gives 40, got a false alert. Removed. |

@@ -44,7 +44,7 @@ Another model that wrote none of them read the same paths and `sim`, up to 3c254
 
 | Weaker | Result |
 |---|---|
-| 9ce82c5 removed the `for(;;)` case of `test_patch_that_stalls_an_old_alert_does_not_keep_the_service_closed`, and gave no reason | **It hid an [open bug](bug-stalled-alert-closes-service.md):** as it was, the case fails in 2 of 48 loaded runs. It is back as two cases that fix which limit comes first. One passed 24 of 24 runs, and the other is an expected failure |
+| 9ce82c5 removed the `for(;;)` case of `test_patch_that_stalls_an_old_alert_does_not_keep_the_service_closed`, and gave no reason | **It hid an [open bug](virtual-clock.md#the-earlier-fixes-one-by-one):** as it was, the case fails in 2 of 48 loaded runs. It is back as two cases that fix which limit comes first. One passed 24 of 24 runs, and the other is an expected failure |
 | The same commit removed the bound of 5 checks | That bound was a race, since the count settles at up to 7. The test now requires fewer than the 16 of a retried check |
 | `test_job_of_another_user_does_not_delay_a_stop` and the `main-pid` case of `test_stop_script_flushes_a_writer_after_the_main_process_has_ended` became expected failures | **Not restored:** each fix lost data and was undone. Neither test is in 0.4.0 |
 | fc6b3d9 replaced the workloads of three tests in `test_unit_writes.py` | Two now run both, and passed 12 of 12 runs. The third only binds before its fork, and its old form passes too |
@@ -68,8 +68,8 @@ A third model that wrote none of them read `tests`, `drill` and `docs/guarantees
 | bc93c4e deleted a scenario whose option `--restart` still lost writes | Restored as `guard_restart_fails_stop_command` |
 | The toy of 8db4d19 has only ticket bytes above 127 | With random 32-bit tickets, 4 to 6 of 100 valid sessions were blocked. After cab9970, none of 200 |
 | `test_host_with_only_the_filter_of_another_bug_is_exposed` failed once under load | It queried before both services had a build ID, and now waits for that. Such a host still shows as PROTECTED until its service starts |
-| `test_announced_process_succeeds_a_terminated_main_process` failed once under load | The test is right and unchanged: it met a [race in the supervisor](bug-main-end-overtakes-announcement.md) |
-| P4 no longer counts a unit's `ExecStop=` as a client | **Not restored:** it is the cost of [keeping that command's writes](bug-stop-command-needs-open-guard.md) |
+| `test_announced_process_succeeds_a_terminated_main_process` failed once under load | The test is right and unchanged: it met a [race in the supervisor](unit-wrapper.md#stops-what-was-tried) |
+| P4 no longer counts a unit's `ExecStop=` as a client | **Not restored:** it is the cost of [keeping that command's writes](unit-wrapper.md#the-units-own-requests) |
 
 | As strict, or stricter | Reason |
 |---|---|
@@ -115,7 +115,7 @@ A fifth model that wrote none of them read `tests` and `docs/guarantees.md`, up 
 | The test that replaces `paused_feed_exhausts_drain_limit` omitted its pauses of 20 ms | Restored as a further case. It keeps `skip_screening = "never"`; the scenario, with the default, passed one rerun |
 | `http2_body_length_stalls_clients` became two unit tests | **Not restored:** its limit on throughput depends on the machine's load. It passed 4 of 4 reruns |
 | `legacy_capget_prevents_replica` became a unit test, which starts a replica but raises no alert | **Not restored.** Both forms of the scenario passed one rerun |
-| P4 no longer counts a stopping process that connects to its own listener as a client | **Not restored:** it is the cost of [keeping that service's writes](bug-closed-gate-holds-wake-up-connection.md) |
+| P4 no longer counts a stopping process that connects to its own listener as a client | **Not restored:** it is the cost of [keeping that service's writes](proxy-without-wrapper.md#failed-fixes-of-the-supervisor-up-to-050) |
 | `redis_pool_lets_variant_pass` shows its bug only in some runs | Unchanged. It held in 5 of 5 runs here |
 
 | As strict, or stricter | Reason |

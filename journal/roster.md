@@ -23,3 +23,12 @@ Of 46 generated variants of one inventory (delimiters, line ends, quoting, title
 37 gave the expected roster and none was misread. The other 9 were refused with the cause: control
 characters in a name, a missing column or value, no hosts, or a line of text below the table. A line
 below the table stays an error, because it cannot be told from a host whose other cells are missing.
+
+## Failed fixes and rejected options up to 0.5.0
+
+- Rosters first travelled only over TLS links, which need both keys in both rosters. Hosts with an old one formed their own quorum, so they are now also offered by datagram.
+- A link had one download at a time, whose timeout each chunk renewed. A hostile host delayed its own removal by 6 minutes, and from another site for good.
+- Two signed rosters of one version only give a warning. Choosing either could readmit a removed key.
+- A roster without a counted host is refused. Counting hosts that are not installed would close the first hosts of a roll-out for good.
+- After a change of the peer port the old one stays open. Replacing the transport would cut off hosts with the old roster.
+- Keeping a copy of a damaged roster (a9a3d01e) was fatal if it failed, so on a full disk the agent exited in 3 of 3 runs.

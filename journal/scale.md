@@ -65,7 +65,7 @@ Three of 256 machines had broken tunnels before the runs and were left out.
 
 ## 40,000 real agents with 0.4.0
 
-All figures are from real machines. [performance.md](../docs/performance.md#real-machines) has the results of de2722e.
+All figures are from real machines. [critical-path.md](critical-path.md#real-machines) has the results of de2722e.
 
 **Layout.** The network had only eight classes of machines, so 60 equal sites would have left some pairs of sites without
 delay, or put it inside sites. Seven sites of 18 to 53 machines and 53 sites of one machine give exactly 80 ms and 5% between

@@ -47,3 +47,13 @@ as damage.
 WAL mode needs a 32 KiB index file, so a full disk can prevent saved filters from loading. The
 `unix-excl` VFS keeps the index in memory, but locks out every other reader, such as an audit with
 `sqlite3`. It is therefore only the fallback.
+
+## Failed fixes of damage up to 0.5.0
+
+| Attempt | Result |
+|---|---|
+| Any damage starts an empty store | A host served without its filters and looked healthy. SQLite also reports a failed read as `SQLITE_CORRUPT`, so one EIO did that. |
+| Salvage the intact rows through memory | After damage on a full disk, the next start had no filter. |
+| Salvage only alerts that have a filter | Damage to a filter cost its intact alert, and a variant gained control. |
+| Trust the write-ahead log | SQLite silently drops it from the first invalid frame on, so one bit lost every filter since the start. |
+| Every version from 2 to 255 is a later release | One flipped bit kept the agent from starting. |

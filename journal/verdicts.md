@@ -81,10 +81,41 @@ action takes precedence over `TRACE`. It was not built.
 - A skipped sleep made a real helper's result unknown. Once that meant "unverifiable", a service with a periodic thread could refute nothing. The sleep now only prevents a conclusion that the helper refused.
 - The verdict for a replica that is denied the agent's key was expected to stay "refuted". It is unverifiable, which is correct: the replica lacked a file.
 
+## Gaps that did not matter
+
+In [an independent trial](coverage-trial.md), correct services called another service's alert unverifiable in 9 of 10 runs.
+
+| Gap | Change |
+|---|---|
+| A nearby SQLite file, which nothing had opened | Each substituted database had counted as a gap of the start. It now does once the start opens it. Most had also come from [other directories](replica-files.md#ancestors-of-a-resolved-path). |
+| `sitecustomize.py`, behind the proxy | Python only examines that symlink into `/etc`, and reads its compiled form. The recorder had copied only files that were opened. |
+| A placeholder for the port in `Host` | It went with the minimiser's fallback to the unchanged input. |
+| A directory that the live service had created for the same exploit | Not changed. The replica's `stat` fails, and it then creates the directory. But a service can be vulnerable only if the directory exists, so ignoring that would refute a true alert. |
+
+Afterwards the Python, Node and JVM services refuted their alerts in 8 of 8 runs, on both data paths (real processes, one run each). The Go service, which has the last row, was not run again.
+
+An attached Redis with the patched module lacked "the timers of a replay". The trigger fills two adjoining jemalloc slots, which is evidence that a watch then disproves, and the run with advanced clocks showed it again.
+Evidence at the same addresses in both runs no longer counts against the timers. A Redis that loads `dump.rdb` at its start still refutes nothing.
+
 ## What remains
+
+[Substitutes](substitutes.md) has the later rules for the start, stubs and failed audits.
 
 - A contained bug that no execution filter fits is unprotected until the live service shows it. The two hosts above prove that no rule is right for both.
 - A hostile host can make a correct service that reads a skipped helper's output show a contained filter. It never acts.
 - A hostile host can make its neighbours warn of an unverifiable alert.
 - Seed data counts as complete, although the live data may differ.
 - Windows audits no files, connections or system calls.
+
+## Further failed fixes up to 0.5.0
+
+| Attempt | Result |
+|---|---|
+| A skipped helper always starts | A long name of an absent tool gave a false alert. |
+| One repetition with an equal argument shows that the input chose it | A fifth of the hosts refuted a true alert if the service chose one of two printers at random. With 16 runs, one check in 131,072 erred. |
+| A variable that varies counts as input only if it holds the raw bytes | A forged alert passed a helper that validated hexadecimal input. |
+| Any live run of the program confirms an injection | `salt; check-label` gave a filter, although `check-label` had refused it. |
+| A missing live reply is an acceptance, and a missing live call a refusal | An analysis that overtook the live service gave a false alert, or lost a true one. |
+| Count a real helper's result | `mkdir installed` and `: > installed` succeeded only in a replica, which gave false filters. `grep` in `/proc/mounts` refuted a true alert. |
+| Keep the environments of skipped helpers | They took 23 MiB of a worker. |
+| Page faults and sent messages are a replica's only progress | About 1 of 80 first checks ended as a stall in the child of `posix_spawn`. Requiring four samples alone did not help; each stop of a task now counts too. |

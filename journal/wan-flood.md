@@ -98,6 +98,24 @@ send 22 Mbit/s. A shared budget alone would let them starve the operator's queri
   Offering only to partners was rejected by calculation: a one-host site would wait 100 minutes for a 3 MB roster. Offers
   therefore go to a random site.
 
+## Sites that lag
+
+A cell's hosts held its ports in turn, and the rounding of each pair of cells depended on the fleet's size. When a twentieth of 581 hosts and one site were replaced, 480 of 9,278 directed pairs remained.
+A lagging site then depended on a shared budget for other senders. With rendezvous hashing, over three quarters remain.
+
+Rejected on paper: keeping former partners for longer multiplies the flood by the number of revisions, and reactivating one that still sends summaries lets hostile hosts raise their degree.
+A ring would be cheaper than rendezvous hashing, but a host could choose a key with a long arc.
+
+A simulation of 300 hosts with an exhausted budget did not fail before the change, because in so small a fleet some pairs coincide by chance. So only the pairs are tested.
+A fleet whose operator's roster has over 128 hosts also keeps that roster's pairs for release 0.5.0, and so has up to twice as many from its first revision on.
+
+## Hundreds of sites at one witness
+
+After a restart of 260 one-host sites, four witnesses with invented digests each drew 3.9 to 4.5 Mbit/s. An honest witness answers only about 200 requests per second, so more gain nothing.
+While most witnesses are closed, the sites now share that rate: 0.5 Mbit/s in the busiest second. A first version required two thirds to be closed, and gained nothing among 30% liars (1.33 Mbit/s), probably because they report that they serve.
+
+The limit does not apply while most of the fleet serves, or without carriers. A site cannot tell then how many others ask, and needs its 40 requests against loss.
+
 ## What forgers cost
 
 A profile of a 200-host drill with 30% mixed hostile peers, before the trigger and on a loaded machine, gave the
@@ -131,3 +149,15 @@ variant restart 1 to 3 services in five of six runs, and 4,000 hosts took 2.5 to
 delays them. The simulator uses the same queue class. Scan packets exist only inside it. With scan packets of one size,
 a periodic sender met the queue in a fixed phase and lost 43% or 75% instead of 50%, so their size is random.
 The packet-level TCP model was deleted with the standing WAN links.
+
+## Failed fixes up to 0.5.0
+
+| Attempt | Result |
+|---|---|
+| A ninth relayed alert shows forgers | Only about nine alerts of a rare service crossed sites. |
+| Count origins instead | Each receiver's own claim queued behind the next alert, and the thirteenth took 3.7 s. Copies now have their own budget. |
+| Charge each record to its origin's 32 tokens | Stored claims of 46 earlier builds spent them, and a new alert missed a host for the whole wait of 30 s. 40 or 80 different stored alerts delayed none in simulation. |
+| One budget for the deferred alerts of all services | Another build's second variant waited 59 s. A larger budget would exceed three checks in a storm of variants. |
+| Pair sites from all rows of the roster | The installed sites of a staged roll-out had no partners. |
+| No repair by datagram in sites of up to 17 hosts | With TCP blocked, a host served without a large alert for good. After a heal, one took up to 16 s. |
+| Withhold alerts of version 3 from old hosts on links only | They arrived by datagram, so a 0.4.0 host muted all three upgraded peers, and missed an ordinary alert in 3 of 3 runs. |

@@ -84,3 +84,23 @@ attacker's address clean. Wrong guess: that a failed screener start had begun an
 
 Until 64 inputs have passed a replica, that second now starts at the first result. No input then skipped, and no variant reached the
 service, in 24 runs. The cost: if the first replica starts slowly, a backlog waits for it.
+
+## Failed fixes up to 0.5.0
+
+All were tested under Wine only.
+
+| Attempt | Result |
+|---|---|
+| `CreateProcess` fails in a replica | Benign requests gave filters, and exploits behind a checked helper gave none. |
+| It succeeds without a process | Three regressions: a checked `ResumeThread` and a read of the helper's pipe hid exploits, and the name of an absent program gave a false alert. |
+| A client's part of a name may end before a suffix | A validated `WORD.exe` gave a false alert. |
+| The challenge must then make the path absolute, with `/` | A service that refuses a slash ran `Z:\DIRECTORY\NAME-report.exe` without an alert. |
+| The lexer of `cmd` skips the options of `start` | It took the window title for the program, and any leading word with a slash for an option, so `x&"/dir/program.exe"` ran. |
+| Thirteen listed system calls are waits | A thread in a pipe call kept replicas from becoming ready, or cost each request 6 s. |
+| Read a polling thread's interval from its timed wait | It missed waitable timers and `select`. Reading those missed absolute due times, in 4 of 4 runs. |
+| Move each socket of a port to one loopback address | A second bind failed: for the first port, then for further ports (85cfa09), and then for IPv6. |
+| Routes only for the first port, and then only for moved sockets | Clients reached a loopback-only socket, and replays the wrong one. Keeping a route for every socket (8f4a000d) sent IPv4 clients to a closed port probe. |
+
+- One variant of about 180 passed screening beside ten subscribers. A reused thread ID was suspected, and that fault was real: with forced reuse, a variant passed in 3 of 3 runs, and in none after the fix. But Wine reused no ID in 4,800 threads,
+  and the case did not recur in 767 variants, so it is unexplained.
+- The test of a polling worker failed 1 of 20 overloaded runs, and was itself wrong. Screening awaits the worker only after a variant has passed, and the first can be blocked by chance.

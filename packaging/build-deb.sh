@@ -1,38 +1,20 @@
 #!/usr/bin/env bash
 # Usage: packaging/build-deb.sh [BINARY_DIRECTORY [OUTPUT_DIRECTORY]]
-# Packs built executables (default: build/bin) into a Debian package, and prints its path.
+# Packs built executables (default: build/bin) into the Debian packages tocsin and tocsin-drill, and
+# prints the path of the first.
 set -euo pipefail
 umask 022
-source_directory=$(realpath "$(dirname "$0")/..")
-binary_directory=$(realpath -e "${1:-$source_directory/build/bin}")
-output_directory=$(realpath -e "${2:-$source_directory/build}")
-packaging_directory=$source_directory/packaging
+packaging_directory=$(realpath "$(dirname "$0")")
+binary_directory=$(realpath -e "${1:-$packaging_directory/../build/bin}")
+output_directory=$(realpath -e "${2:-$packaging_directory/../build}")
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
 cd "$work_directory"
 
-# The executables find each other in their own directory.
-program_directory=root/usr/lib/tocsin
-mkdir -p "$program_directory" root/usr/bin
-for path in "$binary_directory"/tocsin "$binary_directory"/tocsin-*; do
-  strip -o "$program_directory/${path##*/}" "$path"
-done
-chmod 0755 "$program_directory"/*
-install -D -t "$program_directory/toys" "$binary_directory"/toys/freightd{,-patched}
-ln -s ../lib/tocsin/tocsin root/usr/bin/tocsin
-
-# Usage: install_data DIRECTORY FILE...
-install_data() { install -D -m 0644 -t "root$1" "${@:2}"; }
-install_data /etc/tocsin "$packaging_directory/tocsin.toml"
-install_data /lib/systemd/system "$packaging_directory"/systemd/*
-install_data /usr/share/tocsin \
-  "$packaging_directory"/{prometheus-rules.yml,grafana-dashboard.json,rsyslog.conf}
-install_data /usr/share/doc/tocsin "$source_directory"/docs/*.md "$packaging_directory/debian/copyright"
-cp -r --no-preserve=mode "$source_directory/examples" root/usr/share/tocsin/
-install_data /usr/share/man/man1 "$packaging_directory/tocsin.1"
-gzip -9n root/usr/share/man/man1/tocsin.1
-install -D -t root/DEBIAN "$packaging_directory"/debian/{postinst,prerm,postrm}
-echo /etc/tocsin/tocsin.toml >root/DEBIAN/conffiles
+"$packaging_directory/stage-files.sh" "$binary_directory" /lib/systemd/system
+install -D -t tocsin/DEBIAN "$packaging_directory"/debian/{preinst,postinst,prerm,postrm} \
+  tocsin/usr/lib/tocsin/tocsin-{convert,loader}
+mkdir tocsin-drill/DEBIAN
 
 version=$("$binary_directory/tocsin" --version | cut -d ' ' -f 2)
 install -D -m 0644 -t debian "$packaging_directory/debian/control"
@@ -43,8 +25,12 @@ tocsin ($version) stable; urgency=medium
 
  -- $(sed -n 's/^Maintainer: //p' debian/control)  $(date -R -r "$binary_directory/tocsin")
 END
-dpkg-shlibdeps "$program_directory"/tocsin* "$program_directory"/toys/*
-dpkg-gencontrol -Proot
-package_path=$output_directory/tocsin_${version}_amd64.deb
-dpkg-deb --root-owner-group -Zgzip --build root "$package_path" >&2
-echo "$package_path"
+dpkg-shlibdeps -Ttocsin.variables -dPre-Depends tocsin/DEBIAN/tocsin-* \
+  -dDepends tocsin/usr/lib/tocsin/*
+dpkg-shlibdeps -Ttocsin-drill.variables tocsin-drill/usr/lib/tocsin/{tocsin-*,toys/*}
+for package in tocsin tocsin-drill; do
+  dpkg-gencontrol -p"$package" -P"$package" -T"$package.variables"
+  dpkg-deb --root-owner-group -Z"${DPKG_DEB_COMPRESSOR_TYPE:-gzip}" --build "$package" \
+    "$output_directory/${package}_${version}_amd64.deb" >&2
+done
+echo "$output_directory/tocsin_${version}_amd64.deb"

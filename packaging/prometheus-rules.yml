@@ -8,6 +8,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has proved an exploit of {{ $labels.service }}."
           description: "Run `tocsin fleet status` and `tocsin filter list`."
+      - alert: TocsinHostReached
+        expr: (tocsin_service_reached == 1) * on(instance, job) group_left(site) tocsin_host_info
+        labels: {severity: critical}
+        annotations:
+          summary: "An exploit has reached {{ $labels.service }} on {{ $labels.instance }} in {{ $labels.site }}."
+          description: "Examine the host, and then run `tocsin alert acknowledge` there."
       - alert: TocsinAgentDown
         expr: tocsin_up == 0
         for: 30s

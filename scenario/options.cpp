@@ -6,7 +6,7 @@ namespace tocsin::scenario {
 namespace {
 
 constexpr int kMaxHostCount = 250'000;
-constexpr int kMaxSiteCount = 250;
+constexpr int kMaxSiteCount = 10'000;
 constexpr int kMaxVariantCount = 100'000;
 
 template <typename Value>

@@ -1,5 +1,7 @@
 #include "sim/service_model.h"
 
+#include "overlay/hashing.h"
+
 namespace tocsin::sim {
 namespace {
 
@@ -30,7 +32,10 @@ Alert make_exploit_alert(const Exploit& exploit, std::size_t session_bytes) {
   append_big_endian(message, exploit.bug_index);
   append_big_endian(message, exploit.variant_index);
   message.push_back(exploit.is_long ? 'L' : 'S');
-  message.resize(std::max(session_bytes, kExploitBytes), '.');
+  // An attacker chooses filler that does not compress.
+  overlay::RandomGenerator random(exploit.variant_index);
+  while (message.size() < session_bytes) append_big_endian(message, random.draw_integer());
+  message.resize(std::max(session_bytes, kExploitBytes));
   return make_alert(std::move(message));
 }
 

@@ -88,8 +88,8 @@ void add_overlay_options(CLI::App& parser, overlay::Settings& settings) {
                   "Larger alerts cross the WAN by announce-then-fetch")
       ->check(CLI::NonNegativeNumber)
       ->capture_default_str();
-  parser.add_flag("--forward-first", settings.forwards_before_verifying,
-                  "Relay alerts before checking them");
+  parser.add_flag("--forward-first,!--verify-first", settings.forwards_before_verifying,
+                  "Pass alerts on while their check is slow (default), or only after it");
 }
 
 void add_run_options(CLI::App& parser, OutbreakOptions& options) {

@@ -18,10 +18,11 @@ std::shared_ptr<const Membership> make_membership(const std::vector<HostSpec>& h
   return std::make_shared<Membership>(1, std::move(members), Membership::RingLookup::Index);
 }
 
-// Encodings sort by version, and are as large as real ones.
+// Encodings sort by version and revision, and are as large as real ones.
 Bytes encode_roster(const Membership& membership) {
   Bytes encoding;
   append_big_endian(encoding, membership.get_version());
+  append_big_endian(encoding, membership.get_revision());
   encoding.resize(kRosterBytesPerHost * membership.get_host_count());
   return encoding;
 }
@@ -45,10 +46,9 @@ SimulatedFleet::SimulatedFleet(const WorldSettings& settings, const std::vector<
       rosters_{{encode_roster(*world_.get_membership()), world_.get_membership()}} {
   // Forgers sign whenever that could get their forgeries relayed.
   const auto attack_inputs =
-      make_attack_inputs(settings.overlay.forwards_before_verifying ||
-                         std::any_of(hosts.begin(), hosts.end(), [](const HostSpec& host) {
-                           return host.build != Build::Vulnerable;
-                         }));
+      make_attack_inputs(std::any_of(hosts.begin(), hosts.end(), [](const HostSpec& host) {
+        return host.build != Build::Vulnerable;
+      }));
   for (const HostSpec& host : hosts) {
     hosts_.emplace_back(world_, rosters_, hosts_.size(), host.build, attack_inputs);
   }
@@ -66,7 +66,18 @@ void SimulatedFleet::start_agents(Duration interval) {
 }
 
 Bytes SimulatedFleet::sign_roster(std::vector<overlay::Member> members) {
-  const auto membership = std::make_shared<Membership>(rosters_.size() + 1, std::move(members));
+  return add_roster(rosters_.rbegin()->second->get_version() + 1, 0, std::move(members));
+}
+
+Bytes SimulatedFleet::sign_revision(std::vector<overlay::Member> members) {
+  const Membership& newest = *rosters_.rbegin()->second;
+  return add_roster(newest.get_version(), newest.get_revision() + 1, std::move(members));
+}
+
+Bytes SimulatedFleet::add_roster(std::uint64_t version, std::uint64_t revision,
+                                 std::vector<overlay::Member> members) {
+  const auto membership = std::make_shared<Membership>(version, std::move(members),
+                                                       Membership::RingLookup::Scan, revision);
   return rosters_.emplace(encode_roster(*membership), membership).first->first;
 }
 

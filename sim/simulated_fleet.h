@@ -33,6 +33,9 @@ class SimulatedFleet {
   void start_agents(Duration interval);
   // Returns the encoding of a new roster, whose members must all be in the first one.
   Bytes sign_roster(std::vector<overlay::Member> members);
+  // The same for the next revision of the newest roster, which does not spread by itself.
+  Bytes sign_revision(std::vector<overlay::Member> members);
+  [[nodiscard]] const SignedRosters& get_rosters() const { return rosters_; }
   void cut_links(Duration duration, std::function<bool(HostIndex, HostIndex)> is_cut);
 
   void run_for(Duration duration);
@@ -49,6 +52,8 @@ class SimulatedFleet {
   [[nodiscard]] std::size_t get_max_valid_check_count() const;
 
  private:
+  Bytes add_roster(std::uint64_t version, std::uint64_t revision,
+                   std::vector<overlay::Member> members);
   void visit_honest_hosts(const std::function<void(const SimulatedHost&)>& visit) const;
 
   World world_;

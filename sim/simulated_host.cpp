@@ -82,7 +82,7 @@ void SimulatedHost::set_replica_misconfiguration(bool is_misconfigured) {
 
 void SimulatedHost::install_roster(const Bytes& encoding) {
   network_.set_time(world_.get_time());
-  switch_roster(encoding);
+  switch_roster(rosters_.find(encoding));
 }
 
 void SimulatedHost::turn_hostile(hostile::Behaviour behaviour) {
@@ -203,8 +203,10 @@ void SimulatedHost::set_lease_deadline(TimePoint deadline) {
     openings_.push_back({network_.get_time(), std::move(bug_indexes)});
 }
 
-void SimulatedHost::offer_roster(Bytes encoding) {
-  schedule_task({}, {}, [this, encoding = std::move(encoding)] { switch_roster(encoding); });
+void SimulatedHost::offer_roster(Bytes encoding) { schedule_roster(rosters_.find(encoding)); }
+
+void SimulatedHost::schedule_roster(SignedRosters::const_iterator roster) {
+  schedule_task({}, {}, [this, roster] { switch_roster(roster); });
 }
 
 bool SimulatedHost::offer_directive(ByteView encoding) {
@@ -228,6 +230,8 @@ void SimulatedHost::create_node() {
     stored_alerts.push_back({alert_id, make_claim(proof.build, proof.exploit.bug_index)});
   }
   node_->start(list_services(), stored_alerts, network_.get_time());
+  if (document_store_ != nullptr)
+    node_->announce_documents(*document_store_, false, network_.get_time());
 }
 
 void SimulatedHost::stop_agent(bool has_power) {
@@ -256,11 +260,8 @@ void SimulatedHost::notify_node(const SimulatedNetwork::Notification& notificati
   if (notification.is_timer_due) adversary_.handle_timer(*node_, time);
 }
 
-void SimulatedHost::switch_roster(const Bytes& encoding) {
-  const auto roster = rosters_.find(encoding);
-  if (roster == rosters_.end() || roster->second->get_version() <= roster_->second->get_version()) {
-    return;
-  }
+void SimulatedHost::switch_roster(SignedRosters::const_iterator roster) {
+  if (roster == rosters_.end() || roster->first <= roster_->first) return;
   const auto self = roster->second->find_host(get_host_id());
   if (!self) return;
   roster_ = roster;

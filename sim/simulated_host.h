@@ -55,8 +55,16 @@ class SimulatedHost : private overlay::HostEnvironment {
   }
   // While true, the replicas refute every alert.
   void set_replica_misconfiguration(bool is_misconfigured);
+  void set_summary(Bytes summary) { summary_ = std::move(summary); }
   void set_build(Build build);
   void install_roster(const Bytes& encoding);
+  // Requires a stopped agent, or an event of this host outside a call of its Node.
+  void switch_roster(SignedRosters::const_iterator roster);
+  // For a DocumentStore, which the Node calls.
+  void schedule_roster(SignedRosters::const_iterator roster);
+  [[nodiscard]] TimePoint get_time() const { return network_.get_time(); }
+  // For each later start of the agent.
+  void set_document_store(overlay::DocumentStore& store) { document_store_ = &store; }
   void issue_directive(ByteView encoding) {
     network_.set_time(world_.get_time());
     offer_directive(encoding);
@@ -91,6 +99,7 @@ class SimulatedHost : private overlay::HostEnvironment {
   [[nodiscard]] const std::vector<Opening>& get_openings() const { return openings_; }
   [[nodiscard]] std::uint64_t get_roster_version() const { return roster_->second->get_version(); }
   [[nodiscard]] Duration get_agent_cpu_time() const { return network_.get_agent_cpu_time(); }
+  [[nodiscard]] const auto& get_datagram_counts() const { return network_.get_datagram_counts(); }
   [[nodiscard]] std::size_t get_valid_check_count() const { return valid_check_count_; }
   // Requires a running agent.
   [[nodiscard]] overlay::NodeStatus get_status() const {
@@ -123,8 +132,9 @@ class SimulatedHost : private overlay::HostEnvironment {
   void offer_roster(Bytes encoding) override;
   void save_committee(ByteView encoding) override { saved_committee_ = encoding; }
   Bytes load_committee() override { return saved_committee_; }
-  // The host's index, padded with 16 spaces for each unit of it, up to `max_bytes`.
-  Bytes get_self_report(std::size_t max_bytes) override {
+  // Without a summary it is the host's index, padded with 16 spaces for each unit of it.
+  Bytes get_self_report(std::size_t max_bytes, overlay::ReportDetail /*detail*/) override {
+    if (summary_) return summary_->substr(0, max_bytes);
     return (std::to_string(index_) + Bytes(std::size_t{16} * index_, ' ')).substr(0, max_bytes);
   }
   bool is_authorised_querier(HostIndex host) override { return host == 0; }
@@ -135,7 +145,6 @@ class SimulatedHost : private overlay::HostEnvironment {
   void create_node();
   void stop_agent(bool has_power);
   void notify_node(const SimulatedNetwork::Notification& notification, ByteView message);
-  void switch_roster(const Bytes& encoding);
   void derive_filter(const Exploit& exploit, Bytes encoded_alert);
   // Runs `task` after `cost` of CPU time and then `delay`, unless the agent stops first.
   void schedule_task(Duration cost, Duration delay, std::function<void()> task);
@@ -145,6 +154,7 @@ class SimulatedHost : private overlay::HostEnvironment {
   World& world_;
   const SignedRosters& rosters_;
   SignedRosters::const_iterator roster_;
+  overlay::DocumentStore* document_store_ = nullptr;
   HostIndex index_;
   Build build_;
   overlay::RandomGenerator random_;
@@ -169,6 +179,7 @@ class SimulatedHost : private overlay::HostEnvironment {
   std::set<Bytes, std::greater<>> directives_;
   std::multimap<AlertId, Proof> proofs_;
   Bytes saved_committee_;
+  std::optional<Bytes> summary_;
   std::map<std::uint64_t, std::function<void()>> tasks_;
   std::uint64_t last_task_id_ = 0;
   std::vector<Event> pending_events_;

@@ -104,6 +104,7 @@ SimulatedNetwork::Notification SimulatedNetwork::receive_data(const Event& event
 
 SimulatedNetwork::Notification SimulatedNetwork::receive_datagram(const Event& event) {
   if (membership_ == nullptr) return {};
+  ++datagram_counts_[static_cast<std::uint8_t>(event.payload.front())];
   charge_transfer(event.peer, world_.get_settings().costs.datagram);
   if (event.type == EventType::PlainDatagram) return {.datagram_security = DatagramSecurity::Plain};
   const auto peer = to_roster_index(event.peer);
@@ -197,6 +198,10 @@ Bytes SimulatedNetwork::sign_statement(ByteView statement) {
 bool SimulatedNetwork::verify_statement(HostIndex signer, ByteView statement, ByteView signature) {
   charge_agent(kVerifyCost);
   return signature == compute_signature(to_world_index(signer), statement);
+}
+
+std::optional<Bytes> SimulatedNetwork::compute_peer_mac(HostIndex peer, ByteView message) {
+  return compute_signature(self_ ^ to_world_index(peer), message);
 }
 
 void SimulatedNetwork::set_timer(TimePoint deadline) {

@@ -9,6 +9,9 @@
 
 namespace tocsin::sim {
 
+// Of received datagrams, by their first byte.
+using DatagramCounts = std::array<std::uint32_t, 256>;
+
 // One host's transport, key and timer, with the contract of the real transport. Signatures are
 // keyed hashes: simulated adversaries sign only through this interface.
 class SimulatedNetwork : public overlay::NetworkEnvironment {
@@ -27,6 +30,7 @@ class SimulatedNetwork : public overlay::NetworkEnvironment {
 
   [[nodiscard]] TimePoint get_time() const { return current_time_; }
   [[nodiscard]] Duration get_agent_cpu_time() const { return agent_cpu_time_; }
+  [[nodiscard]] const DatagramCounts& get_datagram_counts() const { return datagram_counts_; }
   void set_time(TimePoint current_time) { current_time_ = current_time; }
   [[nodiscard]] Notification handle_event(const Event& event);
 
@@ -49,6 +53,7 @@ class SimulatedNetwork : public overlay::NetworkEnvironment {
   bool is_delivery_stalled(HostIndex peer) override;
   Bytes sign_statement(ByteView statement) override;
   bool verify_statement(HostIndex signer, ByteView statement, ByteView signature) override;
+  std::optional<Bytes> compute_peer_mac(HostIndex peer, ByteView message) override;
   void set_timer(TimePoint deadline) override;
 
  private:
@@ -90,6 +95,7 @@ class SimulatedNetwork : public overlay::NetworkEnvironment {
   TimePoint current_time_;
   TimePoint agent_idle_time_;
   Duration agent_cpu_time_{};
+  DatagramCounts datagram_counts_{};
   TimePoint timer_deadline_ = kNever;
   TimePoint timer_event_time_ = kNever;  // Of the earliest timer event in the queue.
 };

@@ -4,8 +4,9 @@ import itertools
 import json
 import select
 import subprocess
+from collections import Counter
 from collections.abc import Iterable
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 from random import Random
@@ -75,3 +76,27 @@ class Load:
         """Stop the arrivals after `timeout` seconds or --count sessions, and return the report."""
         select.select([self.output], [], [], timeout)
         return dict(json.loads(self.process.communicate()[0]))
+
+
+class ParallelLoad:
+    """One toy-load process for each file. One alone is slower than most services."""
+
+    def __init__(self, loads: list[Load]) -> None:
+        self.loads = loads
+
+    def finish(self, timeout: float) -> Report:
+        """Counts and rates are sums, and the latencies those of the worst process."""
+        with ThreadPoolExecutor(len(self.loads)) as pool:
+            reports = list(pool.map(Load.finish, self.loads, itertools.repeat(timeout)))
+        start_ms = min(float(report["start_unix_ms"]) for report in reports)
+        errors: Counter[str] = Counter()
+        offsets_ms: list[float] = []
+        for report in reports:
+            errors.update(report.pop("errors"))
+            delay_ms = report.pop("start_unix_ms") - start_ms
+            offsets_ms += [delay_ms + offset for offset in report.pop("failure_offsets_ms")]
+        merged: Report = {"errors": errors, "start_unix_ms": start_ms}
+        for key in reports[0]:
+            values = [report[key] or 0 for report in reports]
+            merged[key] = sum(values) if key.endswith(("_count", "_second")) else max(values)
+        return merged | {"failure_offsets_ms": offsets_ms}

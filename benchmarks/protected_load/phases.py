@@ -6,17 +6,21 @@ import math
 import os
 import signal
 import subprocess
+import sys
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from random import Random
 
-from benchmarks.protected_load.load import Load, Report, SessionFiles
+from benchmarks.protected_load.daemons import DaemonToy, PostgresqlToy
+from benchmarks.protected_load.load import Load, ParallelLoad, Report, SessionFiles
 from harness.cluster import TOY_DIRECTORY, Cluster, start_toy_backend, wait_until
 from toys import client, list_bugs
 from toys.traffic import MARKER_LOG_NAME, Toy
 
-PEAK_SHARE = 0.25
+MAX_GENERATOR_COUNT = 4
+PEAK_SHARE = 0.5
+COVERAGE_PEAK_SHARE = 0.25
 MAX_DISTINCT_SESSION_COUNT = 10_000
 LARGE_SESSIONS_PER_SECOND = 2
 LARGE_SESSION_COUNT = 3
@@ -44,16 +48,23 @@ class Benchmark:
     ) -> None:
         self.cluster, self.host, self.toy, self.options = cluster, cluster.hosts[0], toy, options
         self.port = self.host.port
-        self.files = SessionFiles(directory, toy, options.seed)
         self.marker_log = directory / "service" / MARKER_LOG_NAME
         self.marker_log.parent.mkdir()
         self.marker_log.touch()
+        if isinstance(toy, DaemonToy):
+            self.marker_log.chmod(0o666)
+            self.toy = toy = toy.install_files(self.marker_log.parent, TOY_DIRECTORY)
+        self.files = SessionFiles(directory, toy, options.seed)
+        self.benign_paths: list[Path] = []
         self.triggered_bugs: list[Toy] = []
         self.connection_count = toy.max_connection_count // 2
         self.guard_counts: Report = {}
-        self.sessions_per_second = 0.0
+        self.sessions_per_second = float(getattr(options, "rate", None) or 0)
         self.requests_per_session = 1.0
         self.has_large_requests = options.large and bool(toy.build_large_exchanges(Random(0)))
+
+    def list_bare_phases(self) -> dict[str, Callable[[], Report | None]]:
+        return {"peak_bare": self.measure_first_peak, "bare": self.measure_open_loop}
 
     def list_phases(self) -> dict[str, Callable[[], Report | None]]:
         return {
@@ -77,13 +88,15 @@ class Benchmark:
         settings["working_directory"] = self.marker_log.parent
         for override in self.options.set:
             settings |= override
-        host_config = self.host.config_path.read_text()
+        port = self.port
+        if settings.get("data_path") == "kernel":
+            settings.pop("tls", None)
+        elif isinstance(self.toy, DaemonToy):
+            port = self.cluster.ports.reserve_ports()
+            settings["backend"] = f"127.0.0.1:{port}"
+        if isinstance(self.toy, DaemonToy):
+            self.toy.write_configuration(port)
         self.host.add_service(**settings)
-        if "service.tls" in self.host.run("config", "check", check=False).stderr:
-            print("# This agent rejects `tls`, so it forwards the encrypted stream.")
-            del settings["tls"], settings["framing"]
-            self.host.config_path.write_text(host_config)
-            self.host.add_service(**settings)
 
     def start_agent(self) -> None:
         """The agent, the service and the replicas share options.cpus; the load uses the others."""
@@ -99,19 +112,38 @@ class Benchmark:
         previous, self.guard_counts = self.guard_counts, self.host.get_service_status()["guard"]
         return {key: self.guard_counts[key] - previous.get(key, 0) for key in GUARD_COUNT_KEYS}
 
+    def count_live_hits(self) -> int:
+        if self.host.process is None:
+            return 0
+        return int(self.host.get_service_status()["execution_hit_count"])
+
     def start_load(self, path: Path, **options: object) -> Load:
         options |= {"timeout": self.options.timeout, "tls_group": self.options.tls_group}
         return Load(path, self.port, **options)
 
-    def start_benign_load(self, path: Path, **options: object) -> Load:
-        return self.start_load(
-            path, sources=BENIGN_SOURCES, long_lived=self.connection_count, **options
+    def start_benign_load(self, path: Path, share: float = 1, **options: object) -> Load:
+        is_pooled = not isinstance(self.toy, PostgresqlToy)
+        long_lived_count = math.ceil(share * self.connection_count) if is_pooled else 0
+        return self.start_load(path, sources=BENIGN_SOURCES, long_lived=long_lived_count, **options)
+
+    def start_parallel_load(self, rate: float | None = None) -> ParallelLoad:
+        """Closed-loop without `rate`. The phases whose speeds are compared send the same files."""
+        if not self.benign_paths:
+            cpu_count = len(os.sched_getaffinity(0))
+            count = max(count for count in (1, 2, MAX_GENERATOR_COUNT) if count <= cpu_count)
+            self.benign_paths = [
+                self.files.write_sessions(self.toy, "benign", MAX_DISTINCT_SESSION_COUNT // count)
+                for _ in range(count)
+            ]
+        share = 1 / len(self.benign_paths)
+        concurrency = None if rate else math.ceil(share * self.connection_count)
+        options = {"rate": rate and share * rate, "concurrency": concurrency}
+        return ParallelLoad(
+            [self.start_benign_load(path, share, **options) for path in self.benign_paths]
         )
 
     def measure_peak(self) -> Report:
-        path = self.files.write_sessions(self.toy, "benign", MAX_DISTINCT_SESSION_COUNT)
-        load = self.start_benign_load(path, concurrency=self.connection_count)
-        return load.finish(self.options.seconds)
+        return self.start_parallel_load().finish(self.options.seconds)
 
     def measure_first_peak(self) -> Report:
         report = self.measure_peak()
@@ -120,18 +152,19 @@ class Benchmark:
             raise RuntimeError(f"no benign session succeeded: errors={report['errors']}")
         self.requests_per_session = report["request_count"] / session_count
         peak_rate = session_count / report["seconds"]
-        self.sessions_per_second = self.options.rate or PEAK_SHARE * peak_rate
+        self.sessions_per_second = self.sessions_per_second or PEAK_SHARE * peak_rate
         return report
 
     def measure_open_loop(self, bug: Toy | None = None, restarts_agent: bool = False) -> Report:
-        path = self.files.write_sessions(self.toy, "benign", MAX_DISTINCT_SESSION_COUNT)
         large_count = LARGE_SESSION_COUNT if self.has_large_requests else 0
         large_path = self.files.write_sessions(self.toy, "large", large_count)
         if restarts_agent:
             self.host.stop(signal.SIGTERM)
             self.start_agent()
         large = self.start_load(large_path, rate=LARGE_SESSIONS_PER_SECOND) if large_count else None
-        load = self.start_benign_load(path, rate=self.sessions_per_second)
+        # The first trigger restarts the service, which must then catch up.
+        rate = self.sessions_per_second * (COVERAGE_PEAK_SHARE / PEAK_SHARE if bug else 1)
+        load = self.start_parallel_load(rate)
         alert = self.trigger_bug(bug) if bug else {}
         report = load.finish(self.options.seconds) | alert
         if large:
@@ -139,7 +172,7 @@ class Benchmark:
         return report
 
     def measure_second_bug(self) -> Report | None:
-        bugs = list_bugs(self.toy)
+        bugs = [] if isinstance(self.toy, DaemonToy) else list_bugs(self.toy)
         return self.measure_open_loop(bug=bugs[1]) if len(bugs) > 1 else None
 
     def trigger_bug(self, bug: Toy) -> Report:
@@ -165,25 +198,36 @@ class Benchmark:
         variant_count = math.ceil(self.options.variant_rate * seconds)
         return self.measure_variants(variant_count, sources, math.ceil(rate * seconds), rate)
 
-    def measure_patched_attack(self) -> Report:
+    @contextlib.contextmanager
+    def run_bare_service(self, patched: bool = False) -> Iterator[None]:
+        """Direct the load to an instance without an agent, on the same CPUs."""
+        start_toy_backend(self.toy)
         self.port = self.cluster.ports.reserve_ports()
+        if isinstance(self.toy, DaemonToy):
+            self.toy.write_configuration(self.port)
         command = ["taskset", "--cpu-list", ",".join(map(str, self.options.cpus))]
-        for argument in self.toy.get_command(TOY_DIRECTORY, patched=True):
+        for argument in self.toy.get_command(TOY_DIRECTORY, patched):
             command.append(argument.replace("{port}", str(self.port)))
         with subprocess.Popen(
-            command, cwd=self.marker_log.parent, stdout=subprocess.DEVNULL
+            command, cwd=self.marker_log.parent, stdout=sys.stderr, start_new_session=True
         ) as service:
             try:
                 wait_until(lambda: client.read_bug_evidence(self.toy, self.port))
-                return self.measure_attack(OTHER_SOURCES)
+                yield
             finally:
-                service.kill()
+                os.killpg(service.pid, signal.SIGKILL)
+                self.port = self.host.port
+
+    def measure_patched_attack(self) -> Report | None:
+        if isinstance(self.toy, PostgresqlToy):
+            return None
+        with self.run_bare_service(patched=True):
+            return self.measure_attack(OTHER_SOURCES)
 
     def measure_coverage(self) -> Report:
         session_count = math.ceil(1.05 * self.options.requests / self.requests_per_session)
-        return self.measure_variants(
-            self.options.variants, OTHER_SOURCES, session_count, self.sessions_per_second
-        )
+        rate = self.sessions_per_second * COVERAGE_PEAK_SHARE / PEAK_SHARE
+        return self.measure_variants(self.options.variants, OTHER_SOURCES, session_count, rate)
 
     def measure_variants(
         self, variant_count: int, sources: str, session_count: int, sessions_per_second: float
@@ -196,6 +240,7 @@ class Benchmark:
         evidence = client.read_bug_evidence(self.toy, self.port)
         self.marker_log.write_text("")
         crash_count = len(self.host.read_events("service_crashed"))
+        hit_count = self.count_live_hits()
 
         load = self.start_benign_load(benign_path, rate=sessions_per_second, count=session_count)
         attacks = [self.start_load(path, rate=rate, count=count, sources=sources) for path in paths]
@@ -203,11 +248,13 @@ class Benchmark:
         attack_reports = [attack.finish(COVERAGE_TIMEOUT_SECONDS) for attack in attacks]
         time.sleep(EFFECT_DELAY_SECONDS)
         final_evidence = client.read_bug_evidence(self.toy, self.port)
+        hit_count = self.count_live_hits() - hit_count
         return report | {
             "variant_count": sum(attack["session_count"] for attack in attack_reports),
             "variant_cpu_share": max(attack["generator_cpu_share"] for attack in attack_reports),
             "variant_errors": [attack["errors"] for attack in attack_reports],
             "control_count": self.marker_log.stat().st_size if self.toy.can_run_marker() else None,
             "is_harmed": final_evidence is None or final_evidence != evidence,
+            "live_hit_count": hit_count,
             "reported_crash_count": len(self.host.read_events("service_crashed")) - crash_count,
         }

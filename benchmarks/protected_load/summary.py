@@ -32,14 +32,16 @@ def summarize_phases(reports: dict[str, Report]) -> Report:
         value, reference = (reports.get(name, {}).get(key) for name in (phase, reference_phase))
         return round(value / reference, 3) if value is not None and reference else None
 
+    reference = "bare" if "peak_bare" in reports else "before"
+    peak = reports.get(f"peak_{reference}", {})
     # A wrong reply also fails its session.
     count_keys = ["failed_session_count", "control_count"]
-    other_keys = ["lost_to_trigger_count", "variant_count", "wrong_reply_count"]
+    other_keys = ["lost_to_trigger_count", "variant_count", "wrong_reply_count", "live_hit_count"]
     filter_times = [report["filter_ms"] for report in reports.values() if "filter_ms" in report]
     return {
-        "peak_requests_per_second": reports["peak_before"]["requests_per_second"],
-        "peak_ratio": divide_values("requests_per_second", "peak_after", "peak_before"),
-        "p99_ratio": divide_values("p99_ms", "after", "before"),
+        "peak_requests_per_second": peak.get("requests_per_second"),
+        "peak_ratio": divide_values("requests_per_second", "peak_after", f"peak_{reference}"),
+        "p99_ms": [reports.get(name, {}).get("p99_ms") for name in (reference, "after")],
         "filter_ms": filter_times,
         **{key: sum_values(key) for key in other_keys + count_keys},
         "harmed_phase_count": sum_values("is_harmed"),

@@ -10,8 +10,8 @@ package_path=$output_directory/tocsin-$version-x64.msi
 
 staging_directory=$(mktemp -d)
 trap 'rm -rf "$staging_directory"' EXIT
-cp build-windows/bin/{tocsin*.exe,toys/freightd.exe} packaging/windows/tocsin.{wxs,example.toml} \
-  docs/windows.md LICENSE "$staging_directory"
+cp build-windows/bin/{tocsin*.exe,toys/freightd.exe,toys/selftest-*} \
+  packaging/windows/tocsin.{wxs,example.toml} docs/windows.md LICENSE "$staging_directory"
 mkdir -p "$output_directory"
 cd "$staging_directory"
 x86_64-w64-mingw32-strip ./*.exe

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "overlay/fleet_query/datagrams.h"
+
 namespace tocsin::hostile {
 namespace {
 
@@ -13,6 +15,9 @@ using overlay::RecordBatch;
 
 constexpr Duration kAttackInterval = 250ms;
 constexpr std::size_t kMaxQueuedBytes = std::size_t{1} << 20;
+constexpr std::size_t kLargeForgeryBytes = std::size_t{256} << 10;
+constexpr std::uint64_t kLargeForgeryPeriod = 16;  // In attacks.
+constexpr std::size_t kAlertVersionOffset = 4;
 // Starts the last message of every forgery. A random suffix makes each one unique.
 constexpr std::string_view kForgeryMarker = "inert-forgery-";
 
@@ -37,6 +42,17 @@ ScriptLayout forge_layout(const Session& messages, std::uint64_t seed) {
                       ValueTransform{draw_byte(kValueTransformCount)},
                       draw_byte(2)}};
   return layout;
+}
+
+// A collector that withholds omits every report. The others give each host the next report.
+Bytes falsify_collection(ByteView payload, Behaviour behaviour) {
+  using namespace overlay::fleet_query;
+  Datagram datagram = overlay::decode_variant<Datagram>(payload, kFirstType).value();
+  if (auto* reply = std::get_if<CollectionReply>(&datagram); reply && !reply->hashes.empty()) {
+    std::rotate(reply->hashes.begin(), reply->hashes.begin() + 1, reply->hashes.end());
+    if (behaviour == Behaviour::Withhold) reply->hashes.clear();
+  }
+  return overlay::encode_variant(datagram, kFirstType);
 }
 
 }  // namespace
@@ -76,6 +92,8 @@ void Adversary::handle_message(overlay::Node& node, HostIndex peer, ByteView enc
   if (behaviour_) {
     const auto message = overlay::decode_message(encoding).value_or(overlay::Message{});
     if (const auto* batch = std::get_if<RecordBatch>(&message)) return observe_records(*batch);
+    if (const auto* unchecked = std::get_if<overlay::UncheckedAlert>(&message))
+      return observe_records({.records = {unchecked->record}});
     if (const auto* request = std::get_if<overlay::SyncRequest>(&message)) {
       return answer_sync_request(peer, *request);
     }
@@ -89,7 +107,8 @@ void Adversary::handle_datagram(overlay::Node& node, std::optional<HostIndex> se
   if (lease_attacker_ && overlay::lease::is_lease_datagram(payload)) {
     lease_attacker_->observe_datagram(payload);
   }
-  if (behaviour_ && overlay::wan::is_wan_datagram(payload)) {
+  if (behaviour_ && overlay::wan::is_wan_datagram(payload) &&
+      !WanAttacker::joins_stripes(payload, *behaviour_)) {
     if (auto record = WanAttacker::extract_record(payload)) observe_records({.records = {*record}});
     if (behaviour_ >= Behaviour::InventIndex && sender) {
       wan_attacker_.answer_catch_up(*sender, payload, inputs_->target, *behaviour_);
@@ -117,7 +136,11 @@ void Adversary::send_message(HostIndex peer, ByteView encoding) {
   if (!behaviour_) return network_.send_message(peer, encoding);
   if (behaviour_ == Behaviour::Silent) return;
   overlay::Message message = overlay::decode_message(encoding).value();
-  if (std::holds_alternative<RecordBatch>(message)) return;
+  if (std::holds_alternative<RecordBatch>(message) ||
+      std::holds_alternative<overlay::UncheckedAlert>(message) ||
+      std::holds_alternative<overlay::TestAlert>(message)) {
+    return;
+  }
   if (!rewrite_message(peer, message)) return network_.send_message(peer, encoding);
   network_.send_message(peer, overlay::encode_message(message));
 }
@@ -129,7 +152,10 @@ void Adversary::send_datagram(HostIndex peer, ByteView payload, DatagramSecurity
   if (lease_attacker_ && overlay::lease::is_lease_datagram(payload)) {
     return lease_attacker_->send_datagram(peer, payload, current_time_);
   }
-  if (behaviour_ != Behaviour::Silent) network_.send_datagram(peer, payload, security);
+  if (behaviour_ == Behaviour::Silent) return;
+  if (!behaviour_ || !overlay::fleet_query::is_query_datagram(payload))
+    return network_.send_datagram(peer, payload, security);
+  network_.send_datagram(peer, falsify_collection(payload, *behaviour_), security);
 }
 
 void Adversary::set_timer(TimePoint deadline) {
@@ -175,6 +201,40 @@ void Adversary::run_attack(overlay::Node& node) {
     if (behaviour_ == Behaviour::Garble) send_garbled_record(peer);
   }
   if (behaviour_ == Behaviour::Reconnect) reconnect_to_victim(node);
+  if (behaviour_ == Behaviour::ForgeUnchecked) send_unchecked_forgery();
+  if (behaviour_ == Behaviour::ForgeStripes && random_.draw_index(kLargeForgeryPeriod) == 0)
+    publish_large_forgery(node);
+}
+
+void Adversary::send_unchecked_forgery() {
+  Record record = make_forgery(inputs_->forged_alerts);
+  record.sequence = 1;
+  wan_attacker_.send_unchecked_alert(record);
+  const Bytes message = overlay::encode_message(overlay::UncheckedAlert{std::move(record)});
+  for (const auto& [peer, head] : victims_) network_.send_message(peer, message);
+}
+
+// The Node sends the stripes, and send_datagram() drops the rest of its flood.
+void Adversary::publish_large_forgery(overlay::Node& node) {
+  Alert alert = inputs_->forged_alerts.front();
+  alert.layout = {};
+  Bytes& filler = alert.messages.emplace_back(kForgeryMarker);
+  while (filler.size() < kLargeForgeryBytes) append_big_endian(filler, random_.draw_integer());
+  Record record = make_record(alert);
+  record.claim.bug_id.bytes = record.alert_id.bytes;
+  node.publish_alert(record.claim, std::move(record.encoded_alert), current_time_);
+  node.handle_filter_enforced(record.claim, current_time_);
+}
+
+Record Adversary::make_unknown_format_record() {
+  Record record = make_forgery(inputs_->forged_alerts);
+  record.encoded_alert[kAlertVersionOffset] = kMaxAlertVersion + 1;
+  if (random_.draw_index(kLargeForgeryPeriod) == 0) record.encoded_alert.resize(kMaxSessionBytes);
+  record.alert_id = compute_alert_id(record.encoded_alert);
+  record.signature = network_.sign_statement(overlay::encode_statement(record));
+  record.encoded_alert =
+      overlay::compress_alert(record.encoded_alert).value_or(record.encoded_alert);
+  return record;
 }
 
 void Adversary::reconnect_to_victim(overlay::Node& node) {
@@ -221,6 +281,7 @@ std::optional<Record> Adversary::make_attack_record() {
     record.signature = network_.sign_statement(overlay::encode_statement(record));
     return record;
   }
+  if (behaviour_ == Behaviour::ForgeFormat) return make_unknown_format_record();
   if (behaviour_ == Behaviour::Lie) {
     Record offer = make_forgery(inputs_->forged_alerts);
     if (observed_record_ && random_.draw_index(2) == 0) offer.alert_id = observed_record_->alert_id;

@@ -47,6 +47,9 @@ class Adversary : public overlay::NetworkEnvironment {
                         ByteView signature) override {
     return network_.verify_statement(signer, statement, signature);
   }
+  std::optional<Bytes> compute_peer_mac(overlay::HostIndex peer, ByteView message) override {
+    return network_.compute_peer_mac(peer, message);
+  }
   void set_timer(TimePoint deadline) override;
 
  private:
@@ -56,6 +59,9 @@ class Adversary : public overlay::NetworkEnvironment {
   bool rewrite_message(overlay::HostIndex peer, overlay::Message& message);
   void run_attack(overlay::Node& node);
   void reconnect_to_victim(overlay::Node& node);
+  void send_unchecked_forgery();
+  void publish_large_forgery(overlay::Node& node);
+  [[nodiscard]] overlay::Record make_unknown_format_record();
   void send_garbled_record(overlay::HostIndex peer);
   void send_record(overlay::HostIndex peer, overlay::Record record, bool is_sync_reply = false);
   [[nodiscard]] std::optional<overlay::Record> make_attack_record();

@@ -9,10 +9,11 @@ namespace tocsin::hostile {
 namespace {
 
 // In the order of the enumerators.
-constexpr std::array<std::string_view, 15> kNames{
-    "silent",        "withhold",       "garble",        "forge",        "forge-hanging",
-    "forge-relayed", "flood-variants", "trickle",       "reconnect",    "lie",
-    "collude",       "flood-lease",    "invent-digest", "invent-index", "stall-alert"};
+constexpr std::array<std::string_view, 20> kNames{
+    "silent",        "withhold",        "garble",        "forge",         "forge-hanging",
+    "forge-relayed", "flood-variants",  "trickle",       "reconnect",     "lie",
+    "collude",       "forge-unchecked", "forge-format",  "forge-stripes", "spoil-stripes",
+    "hoard-stripes", "flood-lease",     "invent-digest", "invent-index",  "stall-alert"};
 
 }  // namespace
 

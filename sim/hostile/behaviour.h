@@ -24,8 +24,13 @@ enum class Behaviour : std::uint8_t {
   FloodVariants,  // Streams valid variants, once it has seen an honest alert.
   Trickle,        // Answers heartbeats, while its network sends frames one byte at a time.
   Reconnect,      // Forges, and reconnects after each forgery to reset its budget.
-  Lie,           // Offers alerts that it never delivers, falsifies its digest and replays evidence.
-  Collude,       // Streams the same hanging alerts as every other colluder.
+  Lie,      // Offers alerts that it never delivers, falsifies its digest and replays evidence.
+  Collude,  // Streams the same hanging alerts as every other colluder.
+  ForgeUnchecked,  // Streams forgeries as unchecked alerts, for honest hosts to pass on.
+  ForgeFormat,     // Streams signed alerts of an unknown version, some compressed from 1 MiB.
+  ForgeStripes,    // Sends large forgeries in stripes.
+  SpoilStripes,  // Collects stripes for its site, and corrupts or withholds what it should forward.
+  HoardStripes,  // Also fetches a whole copy for itself, which loads the links.
   FloodLease,    // Demands statements and boosts that it does not need.
   InventDigest,  // Signs a digest of alerts that do not exist.
   InventIndex,   // Also delivers the index of those alerts, but not the alerts.

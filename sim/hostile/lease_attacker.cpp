@@ -69,6 +69,9 @@ void LeaseAttacker::send_datagram(overlay::HostIndex peer, ByteView payload,
   if (behaviour_ == Behaviour::FloodLease && std::holds_alternative<StatementRequest>(datagram)) {
     witnesses_.insert(peer);
   }
+  // A carrier keeps its feeds, so that no honest host of its cell gets them.
+  is_carrier_ |= std::holds_alternative<FeedRequest>(datagram);
+  if (is_carrier_ && std::holds_alternative<HeartbeatBundle>(datagram)) return;
   if (withhold_evidence(datagram)) transmit_datagram(peer, datagram);
 }
 

@@ -47,6 +47,7 @@ class LeaseAttacker {
   std::set<overlay::HostIndex> witnesses_;
   std::optional<overlay::wan::AlertDigest> false_digest_;
   std::deque<SavedDatagram> saved_datagrams_;
+  bool is_carrier_ = false;
 };
 
 }  // namespace tocsin::hostile

@@ -14,6 +14,18 @@ void WanAttacker::send_datagram(overlay::HostIndex peer, ByteView payload,
     partners_.insert(peer);
   }
   if (!behaviour) return network_.send_datagram(peer, payload, security);
+  if (joins_stripes(payload, *behaviour)) {
+    auto* chunk = std::get_if<StripeChunk>(&datagram);
+    const auto* acknowledgement = std::get_if<StripeAcknowledgement>(&datagram);
+    if (acknowledgement != nullptr && acknowledgement->share.rank > 0 &&
+        behaviour == Behaviour::SpoilStripes)
+      return;
+    if (chunk != nullptr && behaviour != Behaviour::ForgeStripes) {
+      if (peer % 2 == 0) return;
+      chunk->data.front() ^= 1;
+    }
+    return network_.send_datagram(peer, encode_datagram(datagram), security);
+  }
   if (summary == nullptr || behaviour == Behaviour::Silent) return;
   if (behaviour == Behaviour::Lie) {
     summary->alert_digest = {{random_.draw_integer()}, {random_.draw_integer()}};
@@ -29,6 +41,12 @@ void WanAttacker::send_record(const overlay::Record& record) {
     chunk.data = encoded_alert.substr(chunk.chunk_index * kChunkBytes, kChunkBytes);
     broadcast_datagram(chunk);
   }
+}
+
+void WanAttacker::send_unchecked_alert(const overlay::Record& record) {
+  UncheckedChunk datagram{{.record = record, .data = record.encoded_alert}};
+  datagram.chunk.record.alert_bytes = record.encoded_alert.size();
+  if (record.encoded_alert.size() <= kChunkBytes) broadcast_datagram(datagram);
 }
 
 void WanAttacker::request_uploads(const overlay::Claim& claim) {
@@ -68,9 +86,19 @@ Bytes WanAttacker::make_invented_index(const overlay::ServiceBuild& target) {
   return encode_datagram(IndexNode{{{compute_group(overlay::LogKind::Verified, keys), 1}}});
 }
 
+bool WanAttacker::joins_stripes(ByteView payload, Behaviour behaviour) {
+  if (behaviour < Behaviour::ForgeStripes || behaviour > Behaviour::HoardStripes) return false;
+  const Datagram datagram = decode_datagram(payload).value_or(Summary{});
+  return std::holds_alternative<StripeManifest>(datagram) ||
+         std::holds_alternative<StripeChunk>(datagram) ||
+         std::holds_alternative<StripeAcknowledgement>(datagram) ||
+         std::holds_alternative<StripeNotice>(datagram);
+}
+
 std::optional<overlay::Record> WanAttacker::extract_record(ByteView payload) {
   Datagram datagram = decode_datagram(payload).value_or(Summary{});
-  auto* chunk = std::get_if<RecordChunk>(&datagram);
+  auto* unchecked = std::get_if<UncheckedChunk>(&datagram);
+  auto* chunk = unchecked != nullptr ? &unchecked->chunk : std::get_if<RecordChunk>(&datagram);
   if (chunk == nullptr || chunk->data.size() != chunk->record.alert_bytes) return std::nullopt;
   chunk->record.encoded_alert = std::move(chunk->data);
   return std::move(chunk->record);

@@ -18,6 +18,8 @@ class WanAttacker {
                      std::optional<Behaviour> behaviour);
   // Sends every partner the record with its alert, or an offer if it has none.
   void send_record(const overlay::Record& record);
+  // Requires an alert of one chunk.
+  void send_unchecked_alert(const overlay::Record& record);
   // Asks every partner for an alert with the claim, and for chunks of its first alert.
   void request_uploads(const overlay::Claim& claim);
   // Answers a request for the invented index, or for its alert.
@@ -26,6 +28,8 @@ class WanAttacker {
 
   // The encoding of an index with one claim for `target`, on which all colluders agree.
   [[nodiscard]] static Bytes make_invented_index(const overlay::ServiceBuild& target);
+  // Whether the Node of a host with this behaviour handles the datagram as an honest one would.
+  [[nodiscard]] static bool joins_stripes(ByteView payload, Behaviour behaviour);
   // The record of a datagram that holds a whole alert.
   [[nodiscard]] static std::optional<overlay::Record> extract_record(ByteView payload);
 

@@ -1,2 +1,2 @@
-tocsin_add_library(adoption DEPENDS tocsin_config tocsin_loader_client)
+tocsin_add_library(adoption DEPENDS tocsin_config tocsin_loader_client tocsin_service_names)
 tocsin_optimize_for_size(tocsin_adoption)

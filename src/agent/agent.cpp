@@ -6,12 +6,13 @@
 #include <asio/post.hpp>
 
 #include "agent/control_requests.h"
+#include "agent/enrolment/host_enrolment.h"
+#include "agent/policy/host_policy.h"
 #include "agent/tls_history.h"
 #include "config/file_checks.h"
 #include "platform/clock.h"
 #include "platform/random.h"
 #include "resources/host_resources.h"
-#include "roster/roster_update.h"
 
 namespace tocsin {
 namespace {
@@ -32,8 +33,6 @@ Result<std::shared_ptr<const Roster>> check_reloaded_config(Config& config, cons
       {"control_socket", config.control_socket == current.control_socket},
       {"guard_socket", config.guard_socket == current.guard_socket},
       {"loader_socket", config.loader_socket == current.loader_socket},
-      {"supervisor_socket_directory",
-       config.supervisor_socket_directory == current.supervisor_socket_directory},
       {"overlay", config.overlay == current.overlay}};
   for (const auto& [key, is_unchanged] : fixed_keys) {
     if (!is_unchanged)
@@ -64,7 +63,10 @@ Agent::Agent(asio::io_context& io_context, Config config, HostIdentity identity,
       context_{io_context, store_, archive_, events_, guard_, *attacher_, node_},
       lease_timer_(io_context) {}
 
+Agent::~Agent() = default;
+
 Result<> Agent::start(CompletionHandler handler) {
+  TOCSIN_RETURN_IF_ERROR(start_enrolment());
   TOCSIN_RETURN_IF_ERROR(network_.start(
       make_transport_handlers(), [this] { node_.handle_timer(get_current_time()); }, config_.dscp));
   const RosterHost host = network_.get_identity().roster->get_host(network_.get_identity().index);
@@ -75,7 +77,7 @@ Result<> Agent::start(CompletionHandler handler) {
     node_.handle_replica_change(get_current_time());
   });
   send_service_names();
-  configure_services(config_, std::move(handler));
+  configure_services(file_config_, std::move(handler));
 
   TOCSIN_ASSIGN_OR_RETURN(entries, archive_.list_entries());
   std::vector<overlay::VerifiedAlert> stored_alerts;
@@ -97,6 +99,7 @@ Result<> Agent::start(CompletionHandler handler) {
   spdlog::info("started with stored_alert_count={}", entries.size());
   node_.start({}, stored_alerts, get_current_time(),
               config_.services.empty() ? Duration::zero() : kMaxDialDelay);
+  enrolment_->start();
   return {};
 }
 
@@ -176,6 +179,7 @@ TransportHandlers Agent::make_transport_handlers() {
   handlers.on_datagram = [this](std::optional<HostIndex> sender, ByteView payload) {
     node_.handle_datagram(sender, payload, get_current_time());
   };
+  handlers.on_introduction = std::bind_front(&HostEnrolment::handle_introduction, enrolment_.get());
   handlers.on_roster = [this](Bytes encoding) { offer_roster(std::move(encoding)); };
   handlers.on_warning = [](const std::string& warning) { spdlog::warn("{}", warning); };
   return handlers;
@@ -197,7 +201,9 @@ void Agent::reload_config(const CompletionHandler& handler, bool is_roster_only)
   Result<Config> config = load_config(config_.requested_path);
   if (!config) return finish_reload(forward_error(config));
   const PublicKey host_key = network_.get_identity().key.get_public_key();
-  const auto adopt_newest_roster = std::bind_front(&Agent::adopt_roster, this);
+  const auto adopt_newest_roster = [this](const RosterPointer& roster) {
+    return enrolment_->install_roster(roster, true);
+  };
   if (is_roster_only && config->operator_key == config_.operator_key) {
     return handler(
         load_host_identity(config_).and_then([&](const HostIdentity& identity) -> Result<> {
@@ -254,6 +260,13 @@ Result<> Agent::replace_services() {
       services_[name] = std::move(service);
       continue;
     }
+    // Unlike a command, an attached service keeps running.
+    if (const auto& start = service->get_last_start();
+        !config && start && !start->routes.empty() &&
+        service->get_config().supervisor.command.empty()) {
+      const BackendRoute& route = start->routes.front();
+      incidents_.record_detachment(name, route.protocol, route.backend.port);
+    }
     guard_.set_backend(name, std::nullopt);
     service->abandon_checks();
     service.reset();
@@ -263,17 +276,13 @@ Result<> Agent::replace_services() {
   }
   attacher_->detach_removed_services(config_);
   follow_service_renames();
-  // The sockets for `tocsin exec` must exist before they can be hidden from a spawned service.
-  std::vector<ServiceConfig> configs = config_.services;
-  std::partition(configs.begin(), configs.end(),
-                 [](const ServiceConfig& config) { return config.supervisor.command.empty(); });
-  for (const ServiceConfig& config : configs) {
+  for (const ServiceConfig& config : config_.services) {
     if (services_.contains(config.name)) continue;
-    auto service = std::make_unique<ProtectedService>(context_, get_catalog(config.name), config,
-                                                      [this, name = config.name] {
-                                                        record_filter_states(name);
-                                                        announce_builds();
-                                                      });
+    auto service = std::make_unique<ProtectedService>(
+        context_, get_catalog(config.name), config, [this, name = config.name](bool is_extension) {
+          record_filter_states(name);
+          announce_builds(is_extension ? name : "");
+        });
     if (const Result<> start = service->connect_live_service(config_); !start) {
       result = make_error("{}: service={}: {}", config_.path.string(), config.name,
                           start.error().message);
@@ -334,64 +343,16 @@ void Agent::record_filter_states(const std::string& service) {
   }
 }
 
-void Agent::announce_builds() {
+void Agent::announce_builds(std::string_view extended_service) {
   std::vector<overlay::ServiceBuild> builds;
   for (const auto& [name, service] : services_) {
     if (const auto& start = service->get_last_start()) builds.push_back({name, start->build_id});
   }
-  has_announced_build_ = !builds.empty();
-  node_.set_services(std::move(builds), get_current_time());
-}
-
-Result<> Agent::adopt_roster(std::shared_ptr<const Roster> roster) {
-  const HostIdentity& identity = network_.get_identity();
-  if (roster->get_version() <= identity.roster->get_version()) return {};
-  TOCSIN_RETURN_IF_ERROR(network_.set_roster(std::move(roster)));
-  follow_roster_address();
-  roster_error_.clear();
-  node_.set_membership(make_membership(*identity.roster), identity.index,
-                       network_.get_transport().list_connected_peers(), get_current_time());
-  const RosterHost host = identity.roster->get_host(identity.index);
-  events_.set_host_name(host.name);
-  incidents_.set_host(host.name, host.public_key.get_bytes());
-  events_.write_event("roster_adopted", {{"roster_version", identity.roster->get_version()}});
-  apply_directives();  // The host may be in another site now.
-  return {};
-}
-
-void Agent::follow_roster_address() {
-  if (config_.listen) return;
-  const HostIdentity& identity = network_.get_identity();
-  const Result<> result = network_.start_listening(
-      get_default_listen_endpoint(identity.roster->get_host(identity.index).address));
-  listen_error_ = result ? "" : result.error().message;
-}
-
-Result<> Agent::accept_offered_roster(Bytes encoding) {
-  if (const auto signer = read_roster_signer(encoding); signer && *signer != config_.operator_key) {
-    roster_error_ =
-        "its signer is not operator_key; if the key was replaced, set it here and apply the new "
-        "roster";
-  }
-  TOCSIN_ASSIGN_OR_RETURN(roster, Roster::decode(std::move(encoding), config_.operator_key));
-  TOCSIN_RETURN_IF_ERROR(
-      check_roster_version(network_.get_identity().roster->get_version(), roster->get_version()));
-  TOCSIN_RETURN_IF_ERROR(adopt_roster(roster));
-  writer_.submit_write("the new roster", [config = config_, roster = roster]() -> Result<> {
-    // `roster apply` may have saved a newer one since a failed attempt.
-    const auto saved = load_newest_roster(config);
-    if (saved && (*saved)->get_version() > roster->get_version()) return {};
-    return save_roster_update(config, *roster);
-  });
-  return {};
-}
-
-void Agent::offer_roster(Bytes encoding) {
-  asio::post(context_.io_context, [this, encoding = std::move(encoding)]() mutable {
-    if (const Result<> result = accept_offered_roster(std::move(encoding)); !result) {
-      spdlog::warn("roster from a peer: {}", result.error().message);
-    }
-  });
+  const auto previous = std::exchange(has_been_open_, {});
+  for (const overlay::ServiceBuild& build : builds)
+    has_been_open_[build.service] = previous.contains(build.service) && previous.at(build.service);
+  node_.set_services(std::move(builds), get_current_time(), extended_service);
+  policy_->schedule_review();
 }
 
 void Agent::save_committee(ByteView encoding) {
@@ -407,14 +368,25 @@ Bytes Agent::load_committee() {
 
 ByteView Agent::get_roster_encoding() { return network_.get_identity().roster->get_encoding(); }
 
-Bytes Agent::get_self_report(std::size_t max_bytes) { return encode_self_report(*this, max_bytes); }
+Bytes Agent::get_self_report(std::size_t max_bytes, overlay::ReportDetail detail) {
+  return encode_self_report(*this, max_bytes, detail);
+}
 
 void Agent::start_check(overlay::CheckId check_id, const AlertId& /*alert_id*/, const Alert& alert,
                         CheckAttempt attempt) {
-  const auto report_result = [this, check_id](const CheckResult& result) {
-    node_.handle_check_result(check_id, result.verdict,
-                              compute_bug_id(result.bug.type, result.bug.code_location),
-                              get_current_time());
+  const auto report_result = [this, check_id, attempt,
+                              name = alert.service](const CheckResult& result) {
+    const BugId bug_id = compute_bug_id(result.bug.type, result.bug.code_location);
+    node_.handle_check_result(check_id, result.verdict, bug_id, get_current_time());
+    if (result.verdict != Verdict::Verified) return;
+    Bytes key_prefix;
+    append_big_endian(key_prefix, attempt.sender_id);
+    const Roster& roster = *network_.get_identity().roster;
+    const auto sender = roster.find_host_by_prefix(key_prefix);
+    events_.write_event("alert_forwarded",
+                        {{"service", name},
+                         {"filter_id", bug_id.to_hex()},
+                         {"sender", sender ? roster.get_host(*sender).name : ""}});
   };
   ProtectedService* service = find_service(alert.service);
   if (service == nullptr)
@@ -448,9 +420,13 @@ void Agent::set_lease_deadline(TimePoint deadline) {
   if (std::exchange(lease_deadline_, deadline) <= current_time)
     record_lease_state(overlay::LeaseState::NoQuorum);
   // The overlay revokes a lease only to repeat catch-up for a new build.
-  if (deadline <= current_time || !closed_services_.empty())
-    return record_lease_state(overlay::LeaseState::CatchingUp);
-  if (has_announced_build_ || config_.services.empty())
+  if (deadline <= current_time) return record_lease_state(overlay::LeaseState::CatchingUp);
+  for (auto& [name, has_been_open] : has_been_open_) {
+    const bool is_closed = std::ranges::count(closed_services_, name) != 0;
+    if (is_closed && has_been_open) record_lease_state(overlay::LeaseState::CatchingUp);
+    has_been_open |= !is_closed;
+  }
+  if (closed_services_.empty() && (!has_been_open_.empty() || config_.services.empty()))
     record_lease_state(overlay::LeaseState::Open);
   lease_timer_.expires_after(deadline - current_time);
   lease_timer_.async_wait([this](std::error_code error) {
@@ -463,8 +439,10 @@ void Agent::record_lease_state(overlay::LeaseState state) {
   const bool is_open = state == overlay::LeaseState::Open;
   if (is_open == std::exchange(is_lease_recorded_open_, is_open)) return;
   if (is_open) return events_.write_event("gate_opened");
-  spdlog::warn("the lease ended: reason={}", to_string(state));
-  events_.write_event("gate_closed", {{"reason", to_string(state)}});
+  const auto delay_ms =
+      node_.get_status(get_current_time()).agent_delay / std::chrono::milliseconds(1);
+  spdlog::warn("the lease ended: reason={} agent_delay_ms={}", to_string(state), delay_ms);
+  events_.write_event("gate_closed", {{"reason", to_string(state)}, {"agent_delay_ms", delay_ms}});
 }
 
 }  // namespace tocsin

@@ -4,6 +4,8 @@
 #include <map>
 #include <memory>
 
+#include "agent/fleet_queries.h"
+#include "agent/fleet_tester.h"
 #include "agent/host_directives.h"
 #include "agent/incident_history.h"
 #include "agent/overlay_network.h"
@@ -12,6 +14,10 @@
 #include "config/config.h"
 
 namespace tocsin {
+
+struct EnrolmentContext;
+class HostEnrolment;
+class HostPolicy;
 
 // One host: connects the overlay to the store, the guard and the protected services.
 // Not thread-safe. The event loop must not run after the Agent is destroyed.
@@ -22,6 +28,7 @@ class Agent final : private overlay::HostEnvironment {
 
   Agent(asio::io_context& io_context, Config config, HostIdentity identity,
         std::unique_ptr<Store> store);
+  ~Agent() override;
 
   // Joins the overlay. `handler` reports whether the services' ports and supervisors started.
   [[nodiscard]] Result<> start(CompletionHandler handler);
@@ -39,10 +46,16 @@ class Agent final : private overlay::HostEnvironment {
 
   [[nodiscard]] const HostDirectives& get_directives() const { return directives_; }
   [[nodiscard]] HostDirectives& get_directives() { return directives_; }
+  [[nodiscard]] const FleetTester& get_fleet_tester() const { return fleet_tester_; }
+  [[nodiscard]] FleetTester& get_fleet_tester() { return fleet_tester_; }
+  bool is_authorised_querier(HostIndex host) override;
   [[nodiscard]] const BackgroundWriter& get_writer() const { return writer_; }
   [[nodiscard]] const IncidentHistory& get_incidents() const { return incidents_; }
   [[nodiscard]] IncidentHistory& get_incidents() { return incidents_; }
-  // With the modes that directives impose.
+  [[nodiscard]] FleetQueries& get_fleet_queries() { return fleet_queries_; }
+  [[nodiscard]] HostEnrolment& get_enrolment() const { return *enrolment_; }
+  [[nodiscard]] HostPolicy& get_policy() const { return *policy_; }
+  // With what the policy and directives impose.
   [[nodiscard]] const Config& get_config() const { return config_; }
   [[nodiscard]] const HostContext& get_context() const { return context_; }
   [[nodiscard]] const OverlayNetwork& get_network() const { return network_; }
@@ -76,8 +89,10 @@ class Agent final : private overlay::HostEnvironment {
   bool offer_directive(ByteView encoding) override {
     return add_directive(encoding) && directives_.get_set().has_encoding(encoding);
   }
-  Bytes get_self_report(std::size_t max_bytes) override;
-  bool is_authorised_querier(HostIndex host) override;
+  bool offer_test_alert(ByteView encoding) override {
+    return fleet_tester_.accept_alert(encoding).has_value();
+  }
+  Bytes get_self_report(std::size_t max_bytes, overlay::ReportDetail detail) override;
 
   GuardClient::Handlers make_guard_handlers();
   TransportHandlers make_transport_handlers();
@@ -87,7 +102,7 @@ class Agent final : private overlay::HostEnvironment {
   void send_service_names();
   void follow_service_renames();
   void record_filter_states(const std::string& service);
-  void announce_builds();
+  void announce_builds(std::string_view extended_service = {});  // As in Node::set_services.
   void schedule_guard_poll();
   // These four are in directive_effects.cpp.
   [[nodiscard]] const Directive* find_directive(DirectiveKind kind, std::string_view service,
@@ -95,6 +110,8 @@ class Agent final : private overlay::HostEnvironment {
   [[nodiscard]] Config impose_modes(Config config) const;
   void impose_filter_suspensions(const std::string& service, FilterCatalog& catalog);
   void apply_directives();
+  // These are in roster_adoption.cpp.
+  [[nodiscard]] Result<> start_enrolment();
   Result<> adopt_roster(std::shared_ptr<const Roster> roster);
   void follow_roster_address();
   Result<> accept_offered_roster(Bytes encoding);
@@ -116,6 +133,8 @@ class Agent final : private overlay::HostEnvironment {
   std::unique_ptr<ServiceAttacher> attacher_;
   overlay::Node node_;
   HostContext context_;
+  FleetTester fleet_tester_{*this, writer_};
+  FleetQueries fleet_queries_{*this};
   // A catalog stays after its service is removed, because pending handlers refer to it.
   std::map<std::string, FilterCatalog> catalogs_;
   ServiceMap services_;
@@ -125,11 +144,15 @@ class Agent final : private overlay::HostEnvironment {
   std::string roster_error_;
   TimePoint lease_deadline_;
   std::vector<std::string> closed_services_;
-  bool has_announced_build_ = false;
+  // The services with an announced build, and whether each has had a lease.
+  std::map<std::string, bool> has_been_open_;
   bool is_lease_recorded_open_ = false;
   asio::steady_timer lease_timer_;
   asio::steady_timer guard_poll_timer_{lease_timer_.get_executor()};
   std::vector<GuardServiceStatus> guard_statuses_;
+  std::unique_ptr<EnrolmentContext> enrolment_context_;
+  std::unique_ptr<HostPolicy> policy_;
+  std::unique_ptr<HostEnrolment> enrolment_;
 };
 
 }  // namespace tocsin

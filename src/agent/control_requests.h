@@ -2,6 +2,7 @@
 
 #include "agent/agent.h"
 #include "agent/control_server.h"
+#include "agent/listening_ports.h"
 
 // The requests of the control socket. Each handler either returns an error or leads to exactly one
 // call of send_reply. Binary values are hexadecimal strings, and an "id" may be a unique prefix.
@@ -23,8 +24,17 @@ ControlHandler handle_filter_show_request;
 ControlHandler handle_filter_test_request;
 ControlHandler handle_filter_disable_request;
 ControlHandler handle_filter_enable_request;
+ControlHandler handle_fleet_answers_request;
 ControlHandler handle_fleet_status_request;
+ControlHandler handle_fleet_test_request;
 ControlHandler handle_gate_open_request;
+ControlHandler handle_issuer_remove_request;
+ControlHandler handle_issuer_status_request;
+ControlHandler handle_policy_apply_request;
+ControlHandler handle_roster_save_request;
+ControlHandler handle_token_create_request;
+ControlHandler handle_token_list_request;
+ControlHandler handle_token_revoke_request;
 ControlHandler handle_service_declare_request;
 ControlHandler handle_service_describe_request;
 ControlHandler handle_service_restart_request;
@@ -60,11 +70,16 @@ ControlHandler handle_running_build_request;
 [[nodiscard]] std::string find_verification_fault(const Agent& agent,
                                                   const ProtectedService& service);
 [[nodiscard]] bool can_verify(const Agent& agent, const ProtectedService& service);
+// Of the file with the service's latest proven bug, or else of its program. It may be empty.
+[[nodiscard]] std::string get_package_version(const ProtectedService& service);
 // The keys of a service's status that follow from its verdicts.
 [[nodiscard]] Json describe_verdicts(const Agent& agent, const ProtectedService& service);
 
+// The listening ports that belong neither to a service nor to Tocsin. Null if that is unknown.
+[[nodiscard]] std::optional<PortSet> list_unprotected_ports(const Agent& agent);
 // This host's answer to a peer's fleet status query.
-[[nodiscard]] Bytes encode_self_report(const Agent& agent, std::size_t max_bytes);
+[[nodiscard]] Bytes encode_self_report(const Agent& agent, std::size_t max_bytes,
+                                       overlay::ReportDetail detail);
 // The conditions of the host itself that need an operator, without those of its lease and links.
 [[nodiscard]] std::vector<std::string> list_host_warnings(const Agent& agent);
 // The conditions of one service that need an operator.

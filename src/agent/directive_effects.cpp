@@ -1,7 +1,8 @@
-// The members of Agent that apply directives to the services.
+// The members of Agent that apply the policy and directives to the services.
 #include <spdlog/spdlog.h>
 
 #include "agent/agent.h"
+#include "agent/policy/host_policy.h"
 #include "platform/clock.h"
 
 namespace tocsin {
@@ -21,6 +22,7 @@ bool Agent::is_authorised_querier(HostIndex host) {
 }
 
 Config Agent::impose_modes(Config config) const {
+  config = policy_->impose_settings(std::move(config));
   for (ServiceConfig& service : config.services) {
     const Directive* directive = find_directive(DirectiveKind::Observe, service.name);
     if (directive == nullptr || service.guard.mode == GuardMode::Observe) continue;
@@ -32,7 +34,8 @@ Config Agent::impose_modes(Config config) const {
 
 void Agent::impose_filter_suspensions(const std::string& service, FilterCatalog& catalog) {
   catalog.set_suspension_rule([this, service](const BugId& bug_id) {
-    return find_directive(DirectiveKind::DisableFilters, service, bug_id.to_hex()) != nullptr;
+    return find_directive(DirectiveKind::DisableFilters, service, bug_id.to_hex()) != nullptr ||
+           policy_->retires_filter(service, bug_id);
   });
 }
 

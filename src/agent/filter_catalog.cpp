@@ -123,7 +123,7 @@ void FilterCatalog::load_filter(const StoredFilter& stored, bool is_saved) {
   const bool needs_sync = is_saved && !context_.store.is_synced();
   if (!records_.contains(bug_id)) {
     records_[bug_id] = {.first_seen_unix_ms = take_first_seen_time(bug_id),
-                        .is_enforced = is_disabled(bug_id) ||
+                        .is_enforced = is_disabled(bug_id) || is_effect_type(filter->type) ||
                                        filter->reachability == Reachability::Contained ||
                                        !unreported_filters_.contains({build_id_, bug_id})};
   }
@@ -239,6 +239,7 @@ void FilterCatalog::save_and_enforce(const FilterKey& key, EncodedAlert alert, F
   if (!records_.contains(bug_id)) {
     records_[bug_id] = {
         alert.id, {filter.type, filter.code_location}, take_first_seen_time(bug_id)};
+    records_[bug_id].creation_time = get_current_time();
     unreported_filters_.emplace(key.build_id, bug_id);
   }
   FilterRecord& record = records_.at(bug_id);
@@ -261,7 +262,8 @@ void FilterCatalog::save_and_enforce(const FilterKey& key, EncodedAlert alert, F
   } else if (!had_checks && !filter.execution.checks.empty()) {
     if (is_rechecked) defer_live_update();
     if (!is_rechecked) execution_fingerprint_ += hash_execution_filters(bug_id);
-    if (!is_observed_ && !is_disabled(bug_id)) live_.add_filter(bug_id, filter.execution);
+    if (!is_observed_ && !is_disabled(bug_id))
+      live_.add_filter(bug_id, filter.execution, context_.guard.get_guard_pid().value_or(0));
   } else if (hash_execution_filters(bug_id) != previous_hash) {
     update_live_filters();
   }
@@ -326,10 +328,13 @@ void FilterCatalog::mark_progress(const FilterKey& key, bool FilterRecord::*flag
   FilterRecord& record = entry->second;
   if (std::exchange(record.*flag, true)) return;
   if (flag == &FilterRecord::is_enforced) write_filter_event("filter_enforced", key.bug_id);
+  if (flag == &FilterRecord::has_saved_version && record.creation_time != TimePoint())
+    record.commit_duration = get_current_time() - record.creation_time;
   if (record.has_saved_version && record.is_enforced) {
     unreported_filters_.erase({key.build_id, key.bug_id});
     write_filter_event("filter_saved", key.bug_id,
                        {{"alert_id", record.alert_id.to_hex()},
+                        {"commit_ms", to_milliseconds(record.commit_duration)},
                         {"disabled", is_disabled(key.bug_id)},
                         {"contained", is_contained(key.bug_id)}});
     spdlog::info("service={} has a saved filter for {} at {}", service_, to_string(record.bug.type),

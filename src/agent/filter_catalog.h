@@ -27,6 +27,8 @@ struct FilterRecord {
   ExecutionFilter execution;
   Reachability reachability = Reachability::Untested;  // These two are as in Filter.
   std::string substitute{};
+  TimePoint creation_time{};
+  Duration commit_duration{};  // From creation_time until a version was first durable.
 };
 
 // The filters that one bug has on other builds. Their checks stay applied wherever their code is,
@@ -57,7 +59,7 @@ struct FilterCounts {
   std::size_t disabled_count = 0;
   std::size_t demoted_count = 0;
   std::size_t contained_count = 0;            // Enabled, and Reachability::Contained.
-  std::size_t uncovered_contained_count = 0;  // Of those, the ones that nothing stops.
+  std::size_t uncovered_contained_count = 0;  // Those, and effects, that nothing stops.
   std::size_t covered_count = 0;  // Enabled, with an applied execution filter that covers the bug.
 
   [[nodiscard]] std::size_t get_enforced_count() const {
@@ -107,6 +109,8 @@ class FilterCatalog {
   void record_failed_check(const AlertId& alert_id, const CheckResult& result);
   // True if only the bug's execution filter acts.
   [[nodiscard]] bool is_contained(const BugId& bug_id) const;
+  // Ends the blocking of a bug's input. `substitute` is as in Filter.
+  void contain_bug(const BugId& bug_id, std::string substitute);
   // The live service has committed the violation, so its input may be blocked from now on.
   void confirm_bug(const BugId& bug_id);
   // Saves the alert again if damage has removed it and a filter needs it. Returns whether it did.
@@ -144,6 +148,8 @@ class FilterCatalog {
   // Changes when the checks in either result of get_execution_filters do.
   [[nodiscard]] std::uint64_t get_execution_fingerprint() const { return execution_fingerprint_; }
   [[nodiscard]] BugProtection get_weakest_protection() const;
+  // The value of screening_wire::Setup::unchecked_locations.
+  [[nodiscard]] std::vector<std::string> list_unchecked_locations() const;
   // Returns why no execution filter stops the bug in the live service, or an empty string.
   [[nodiscard]] std::string_view find_coverage_gap(const BugId& bug_id) const;
   // Names the first enabled filter whose checks have failed, with the reason. Empty if none has.
@@ -169,9 +175,11 @@ class FilterCatalog {
   [[nodiscard]] bool is_suspended(const BugId& bug_id) const {
     return suspended_bugs_.contains(bug_id);
   }
-  // True unless the bug is disabled or contained.
+  // Whether the bug has an effect type. Its live check costs no restart, so no input is screened.
+  [[nodiscard]] bool is_effect(const BugId& bug_id) const;
+  // True unless the bug is disabled, contained or an effect.
   [[nodiscard]] bool may_block_input(const BugId& bug_id) const {
-    return !is_disabled(bug_id) && !is_contained(bug_id);
+    return !is_disabled(bug_id) && !is_contained(bug_id) && !is_effect(bug_id);
   }
   [[nodiscard]] bool is_disabled(const BugId& bug_id) const {
     return disablements_.contains(bug_id) || suspended_bugs_.contains(bug_id);
@@ -226,12 +234,15 @@ class FilterCatalog {
   void inherit_filter(const StoredFilter& stored, const Result<Filter>& filter);
   Result<> load_unproven_alerts(const std::vector<AlertLogEntry>& entries,
                                 const std::set<std::string>& former_names);
-  void set_reachability(const BugId& bug_id, Reachability reachability);
+  void set_reachability(const BugId& bug_id, Reachability reachability,
+                        std::string substitute = {});
   void review_untested_filter(const AlertId& alert_id, Verdict verdict);
   void finish_recheck(const AlertId& alert_id);
   void resolve_proven_alert(const AlertId& alert_id);
   void end_demotion(const AlertId& alert_id);
   void remove_demoted_filters();
+  // Whether the verifier must see all input for another reason than unchecked_bugs_.
+  [[nodiscard]] bool lacks_other_checks() const;
   [[nodiscard]] bool needs_verifier(const BugId& bug_id, const InheritedFilter& inherited) const;
   void submit_writes(StoreTransaction writes);
 
@@ -311,6 +322,7 @@ class FilterCatalog {
   LiveEnforcement live_{context_.events, service_};
   bool is_observed_ = false;
   std::vector<std::string> allowed_programs_;
+  EffectPolicy effect_policy_;
   std::function<void()> change_handler_;
 };
 

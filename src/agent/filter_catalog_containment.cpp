@@ -12,12 +12,25 @@ bool FilterCatalog::is_contained(const BugId& bug_id) const {
   return inherited != inherited_filters_.end() && inherited->second.is_contained;
 }
 
+bool FilterCatalog::is_effect(const BugId& bug_id) const {
+  if (const auto record = records_.find(bug_id); record != records_.end())
+    return is_effect_type(record->second.bug.type);
+  const auto inherited = inherited_filters_.find(bug_id);
+  return inherited != inherited_filters_.end() && is_effect_type(inherited->second.bug.type);
+}
+
 void FilterCatalog::confirm_bug(const BugId& bug_id) {
   if (records_.contains(bug_id) && is_contained(bug_id))
     set_reachability(bug_id, Reachability::Confirmed);
 }
 
-void FilterCatalog::set_reachability(const BugId& bug_id, Reachability reachability) {
+void FilterCatalog::contain_bug(const BugId& bug_id, std::string substitute) {
+  if (records_.contains(bug_id) && !is_contained(bug_id))
+    set_reachability(bug_id, Reachability::Contained, std::move(substitute));
+}
+
+void FilterCatalog::set_reachability(const BugId& bug_id, Reachability reachability,
+                                     std::string substitute) {
   const FilterKey key = make_key(bug_id);
   Result<Filter> filter = decode_filter(context_.archive.find_encoded_filter(key).value_or(""));
   const Result<Alert> alert = context_.archive.load_alert(records_.at(bug_id).alert_id);
@@ -26,7 +39,7 @@ void FilterCatalog::set_reachability(const BugId& bug_id, Reachability reachabil
                          bug_id.to_hex());
   }
   filter->reachability = reachability;
-  filter->substitute.clear();
+  filter->substitute = std::move(substitute);
   save_and_enforce(key, EncodedAlert(*alert), std::move(*filter));
 }
 

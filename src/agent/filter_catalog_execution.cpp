@@ -27,6 +27,17 @@ BugId make_version_id(BugId bug_id, const ExecutionFilter& filter) {
   return bug_id;
 }
 
+// A declaration also withdraws the filters that preceded it.
+ExecutionFilterSet apply_effect_policy(ExecutionFilterSet set, const EffectPolicy& policy) {
+  std::erase_if(set.filters, [&](const auto& entry) {
+    const std::optional<EffectProfile>& effect = entry.second.effect;
+    return effect && std::ranges::count(policy.allowed_types, effect->type) > 0;
+  });
+  for (const ViolationType type : policy.hooked_types)
+    set.filters[compute_bug_id(type, "")] = make_effect_filter({.type = type, .is_detector = true});
+  return set;
+}
+
 }  // namespace
 
 std::uint64_t FilterCatalog::hash_relocatable_checks(const ExecutionFilter& filter) {
@@ -54,6 +65,7 @@ void FilterCatalog::set_live_service(std::weak_ptr<ExecutionFilterInstaller> mon
   live_.set_monitor(std::move(monitor));
   is_observed_ = config.guard.mode == GuardMode::Observe;
   allowed_programs_ = config.call_policy.allowed_programs;
+  effect_policy_ = config.supervisor.replica.effect_policy;
   update_live_filters();
 }
 
@@ -66,7 +78,8 @@ void FilterCatalog::update_live_filters() {
       hash_encoding(encode_execution_filter_set({.allowed_programs = allowed_programs_}));
   visit_bugs(
       [&](const BugId& bug_id) { execution_fingerprint_ += hash_execution_filters(bug_id); });
-  live_.set_filters(is_observed_ ? ExecutionFilterSet() : get_execution_filters());
+  live_.set_filters(apply_effect_policy(
+      is_observed_ ? ExecutionFilterSet() : get_execution_filters(), effect_policy_));
   if (change_handler_) change_handler_();
 }
 
@@ -150,6 +163,8 @@ std::string_view FilterCatalog::find_coverage_gap(const BugId& bug_id) const {
     return "none has been derived on this build yet";
   if (!entry->second.execution.covers_bug) return entry->second.execution.limitation;
   if (is_observed_) return "the service is in observe mode";
+  if (std::ranges::count(effect_policy_.allowed_types, entry->second.bug.type) > 0)
+    return "allowed_effects has its type";
   if (const std::string* failure = live_.find_failure(bug_id)) return *failure;
   return live_.is_current() ? "" : "the supervisor has not confirmed it yet";
 }
@@ -166,20 +181,41 @@ std::string FilterCatalog::describe_lasting_gap() const {
   return {};
 }
 
+bool FilterCatalog::lacks_other_checks() const {
+  // A screening replica has the same limit on functions, so it lacks those checks too.
+  const auto is_beyond_limit = [this](const auto& entry) {
+    return entry.second.starts_with(kFunctionLimitFailure) && records_.contains(entry.first) &&
+           may_block_input(entry.first);
+  };
+  return std::ranges::any_of(live_.get_failures(), is_beyond_limit) ||
+         std::ranges::any_of(inherited_filters_, [this](const auto& entry) {
+           return needs_verifier(entry.first, entry.second);
+         });
+}
+
+std::vector<std::string> FilterCatalog::list_unchecked_locations() const {
+  // Each change restarts the screeners.
+  constexpr std::size_t kMaxBugCount = 16;
+  if (unchecked_bugs_.empty() || unchecked_bugs_.size() > kMaxBugCount || lacks_other_checks())
+    return {};
+  std::vector<std::string> locations;
+  for (const BugId& bug_id : unchecked_bugs_) {
+    if (!may_block_input(bug_id)) continue;
+    const FilterRecord& record = records_.at(bug_id);
+    if (record.bug.type != ViolationType::ExecutionControl || !record.execution.is_derived())
+      return {};
+    locations.push_back(record.bug.code_location);
+  }
+  return locations;
+}
+
 BugProtection FilterCatalog::get_weakest_protection() const {
   const auto is_enabled = std::bind_front(&FilterCatalog::may_block_input, this);
-  if (std::ranges::any_of(unchecked_bugs_, is_enabled) ||
-      std::ranges::any_of(inherited_filters_, [this](const auto& entry) {
-        return needs_verifier(entry.first, entry.second);
-      })) {
+  if (std::ranges::any_of(unchecked_bugs_, is_enabled) || lacks_other_checks())
     return BugProtection::None;
-  }
   bool are_filters_applied = !is_observed_ && live_.is_current();
   for (const auto& [bug_id, reason] : live_.get_failures()) {
-    if (!records_.contains(bug_id) || !is_enabled(bug_id)) continue;
-    // A screening replica has the same limit, so it lacks these checks too.
-    if (reason.starts_with(kFunctionLimitFailure)) return BugProtection::None;
-    are_filters_applied = false;
+    if (records_.contains(bug_id) && is_enabled(bug_id)) are_filters_applied = false;
   }
   return are_filters_applied || std::ranges::none_of(records_, is_enabled,
                                                      [](const auto& entry) { return entry.first; })
@@ -207,8 +243,8 @@ FilterCounts FilterCatalog::get_counts() const {
     counts.disabled_count += is_disabled(bug_id) ? 1 : 0;
     const bool is_covered = find_coverage_gap(bug_id).empty();
     counts.covered_count += is_covered ? 1 : 0;
-    if (is_disabled(bug_id) || !is_contained(bug_id)) continue;
-    ++counts.contained_count;
+    if (is_disabled(bug_id) || may_block_input(bug_id)) continue;
+    counts.contained_count += is_contained(bug_id) ? 1 : 0;
     counts.uncovered_contained_count += is_covered ? 0 : 1;
   }
   return counts;

@@ -26,7 +26,8 @@ Bytes FilterCatalog::encode_demoted_filter(const Bug& bug) {
 
 void FilterCatalog::send_demoted_filter(const BugId& bug_id) {
   const auto entry = inherited_filters_.find(bug_id);
-  if (entry != inherited_filters_.end() && entry->second.is_demoted() && !is_disabled(bug_id))
+  if (entry != inherited_filters_.end() && entry->second.is_demoted() && !is_disabled(bug_id) &&
+      !is_effect(bug_id))
     send_guard_filter(get_demoted_filter_id(bug_id), encode_demoted_filter(entry->second.bug));
 }
 
@@ -223,7 +224,9 @@ void FilterCatalog::set_replica_failure(bool has_failure) {
 // alerts, they must not keep the clients out. Nor must those of another name and another build,
 // whose service may only have had the same port, unless this build has the bug's modules too.
 bool FilterCatalog::needs_verifier(const BugId& bug_id, const InheritedFilter& inherited) const {
-  if (!inherited.is_demoted() || is_disabled(bug_id) || records_.contains(bug_id)) return false;
+  if (!inherited.is_demoted() || is_disabled(bug_id) || is_effect(bug_id) ||
+      records_.contains(bug_id))
+    return false;
   const auto is_retired = [this](const AlertId& id) { return retired_alert_ids_.contains(id); };
   const auto has_module = [this](const std::string& location) {
     return module_names_.contains(location.substr(0, location.rfind('+')));

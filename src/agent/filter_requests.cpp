@@ -1,4 +1,5 @@
 #include "agent/control_requests.h"
+#include "effects/effect_class.h"
 
 namespace tocsin {
 namespace {
@@ -152,6 +153,10 @@ Result<> handle_filter_show_request(Agent& agent, const Json& request,
       describe_filter(listed.state == "enforced" && !listed.catalog->is_contained(key.bug_id)
                           ? filter
                           : demote_to_screening(filter));
+  if (const EffectClass* effect_class = find_effect_class(filter.type);
+      effect_class != nullptr && filter.execution.effect)
+    reply["condition"] =
+        describe_filter(filter) + effect_class->describe_check(*filter.execution.effect);
   agent.get_context().guard.get_filter_hits(
       listed.catalog->get_service(), [reply, bug_id = key.bug_id, send_reply](
                                          const Result<std::vector<FilterHits>>& hits) mutable {
@@ -207,7 +212,8 @@ Result<> handle_filter_enable_request(Agent& agent, const Json& request,
   TOCSIN_ASSIGN_OR_RETURN(filter, select_filter(agent, request));
   if (filter.catalog->is_suspended(filter.key.bug_id))
     return make_error(
-        "a directive disables this filter; end it with `tocsin fleet enable-filters`");
+        "the policy retires this filter, or a directive disables it; end that with `tocsin fleet "
+        "enable-filters`");
   return filter.catalog->enable_filter(filter.key.bug_id,
                                        make_change_handler(agent, filter, send_reply));
 }

@@ -1,5 +1,6 @@
 #include "agent/control_requests.h"
 #include "agent/fleet_summary.h"
+#include "agent/policy/host_policy.h"
 #include "platform/clock.h"
 #include "roster/unicode.h"
 
@@ -10,8 +11,10 @@ namespace {
 bool is_unknown_service(const std::vector<overlay::HostReport>& answers,
                         const fleet_wire::SelfReport& own_report, const std::string& service_name) {
   const auto has_service = [&](const fleet_wire::SelfReport& report) {
-    return std::ranges::any_of(report.services(),
-                               [&](const auto& service) { return service.name() == service_name; });
+    return std::ranges::any_of(
+               report.services(),
+               [&](const auto& service) { return service.name() == service_name; }) ||
+           std::ranges::count(report.detached_services(), service_name) > 0;
   };
   if (service_name.empty() || has_service(own_report)) return false;
   bool has_answer = false;
@@ -58,8 +61,22 @@ bool has_retired_filter(const Agent& agent, const std::string& service_name) {
   });
 }
 
+// A large fleet sends one copy of each distinct summary, so hosts that were not attacked must
+// agree.
+void summarize_bug_report(fleet_wire::BugReport& bug) {
+  constexpr std::uint64_t kTimeStep = 10'000;
+  const auto round_up = [](std::uint64_t time) {
+    return (time + kTimeStep - 1) / kTimeStep * kTimeStep;
+  };
+  bug.set_save_time(round_up(bug.save_time()));
+  bug.set_proof_time(bug.save_time() != 0 ? bug.save_time() : round_up(bug.proof_time()));
+  bug.clear_blocked_count();
+  bug.clear_alert_id();
+}
+
 // Bugs that reached the host go first, so that the size limit cannot hide them.
-void add_bug_reports(const Agent& agent, std::size_t max_bytes, fleet_wire::SelfReport& report) {
+void add_bug_reports(const Agent& agent, std::size_t max_bytes, overlay::ReportDetail detail,
+                     fleet_wire::SelfReport& report) {
   std::vector<fleet_wire::BugReport> bugs = list_bug_reports(agent);
   std::stable_partition(bugs.begin(), bugs.end(),
                         [](const auto& bug) { return bug.reach_time() != 0; });
@@ -74,6 +91,7 @@ void add_bug_reports(const Agent& agent, std::size_t max_bytes, fleet_wire::Self
       bug.set_overrides_retirement(service->get_catalog().has_saved_filter(*bug_id) &&
                                    has_retired_filter(agent, bug.service()));
     }
+    if (detail == overlay::ReportDetail::Summary) summarize_bug_report(bug);
     *report.add_bugs() = std::move(bug);
     if (report.ByteSizeLong() > max_bytes) return report.mutable_bugs()->RemoveLast();
   }
@@ -99,7 +117,7 @@ void add_verdict_details(const Agent& agent, std::size_t max_bytes,
   for (fleet_wire::ServiceReport& entry : *report.mutable_services()) {
     const VerdictLedger& ledger = agent.find_service(entry.name())->get_ledger();
     const fleet_wire::ServiceReport summary = entry;
-    entry.set_package_version(ledger.get_package_version());
+    entry.set_package_version(get_package_version(*agent.find_service(entry.name())));
     const auto& alerts = ledger.get_entries();
     // NOLINTNEXTLINE(modernize-loop-convert): clang 14 cannot compile the views of libstdc++.
     for (auto alert = alerts.rbegin(); alert != alerts.rend(); ++alert) {
@@ -115,7 +133,36 @@ void add_verdict_details(const Agent& agent, std::size_t max_bytes,
   }
 }
 
-fleet_wire::SelfReport make_self_report(const Agent& agent, std::size_t max_bytes) {
+// Leaves half of max_bytes to the bug reports.
+void add_detached_services(const Agent& agent, const PortSet& unprotected_ports,
+                           std::size_t max_bytes, fleet_wire::SelfReport& report) {
+  for (const fleet_wire::DetachedService& service : agent.get_incidents().get_detached_services()) {
+    const Protocol protocol = service.is_udp() ? Protocol::Udp : Protocol::Tcp;
+    if (agent.find_service(service.name()) != nullptr ||
+        !unprotected_ports.contains({protocol, service.port()}))
+      continue;
+    report.add_detached_services(service.name());
+    if (report.ByteSizeLong() > max_bytes / 2) report.mutable_detached_services()->RemoveLast();
+  }
+}
+
+// Uses only what the bug reports have left of max_bytes.
+void add_unprotected_ports(const PortSet& ports, std::size_t max_bytes,
+                           fleet_wire::SelfReport& report) {
+  constexpr int kMaxPortCount = 32;
+  report.set_unprotected_listener_count(ports.size());
+  if (report.ByteSizeLong() > max_bytes) return report.clear_unprotected_listener_count();
+  for (const auto& [protocol, port] : ports) {
+    auto& list = protocol == Protocol::Tcp ? *report.mutable_unprotected_tcp_ports()
+                                           : *report.mutable_unprotected_udp_ports();
+    if (list.size() == kMaxPortCount) continue;
+    list.Add(port);
+    if (report.ByteSizeLong() > max_bytes) return list.RemoveLast();
+  }
+}
+
+fleet_wire::SelfReport make_self_report(const Agent& agent, std::size_t max_bytes,
+                                        overlay::ReportDetail detail) {
   const TimePoint current_time = get_current_time();
   const overlay::LeaseState lease_state =
       agent.get_context().node.get_status(current_time).lease_state;
@@ -148,54 +195,66 @@ fleet_wire::SelfReport make_self_report(const Agent& agent, std::size_t max_byte
   }
   if (const auto directives = agent.get_directives().get_set().get_entries(); !directives.empty())
     report.set_newest_directive_unix_ms(directives.front().directive.issue_unix_ms);
+  agent.get_fleet_tester().add_results(report, max_bytes, detail);
+  const Json policy = agent.get_policy().describe_policy();
+  report.set_policy_version(policy.at("version"));
+  report.set_newest_policy_version(policy.at("newest_version"));
+  report.set_policy_error(policy.value("error", "").substr(0, max_bytes / 4));
+  const PortSet unprotected_ports = list_unprotected_ports(agent).value_or(PortSet());
+  add_detached_services(agent, unprotected_ports, max_bytes, report);
+  for (const Json& unit : policy.at("absent_units")) {
+    if (report.ByteSizeLong() < max_bytes / 2)
+      report.add_absent_services(unit.value("service", ""));
+  }
   add_filter_ids(agent, max_bytes, report);
   add_verdict_details(agent, max_bytes, report);
-  add_bug_reports(agent, max_bytes, report);
+  add_bug_reports(agent, max_bytes, detail, report);
+  add_unprotected_ports(unprotected_ports, max_bytes, report);
   return report;
-}
-
-// Maps the name of each host that answered to its report.
-Json encode_answers(const Roster& roster, const std::vector<overlay::HostReport>& answers) {
-  Json reports = Json::object();
-  for (const overlay::HostReport& answer : answers) {
-    if (answer.state == overlay::HostReport::State::Answered)
-      reports[roster.get_host(answer.host).name] = encode_hex(answer.report);
-  }
-  return reports;
 }
 
 }  // namespace
 
-Bytes encode_self_report(const Agent& agent, std::size_t max_bytes) {
-  return make_self_report(agent, max_bytes).SerializeAsString();
+Bytes encode_self_report(const Agent& agent, std::size_t max_bytes, overlay::ReportDetail detail) {
+  return make_self_report(agent, max_bytes, detail).SerializeAsString();
 }
 
 Result<> handle_fleet_status_request(Agent& agent, const Json& request,
                                      const ReplySender& send_reply) {
   TOCSIN_ASSIGN_OR_RETURN(timeout, parse_duration(request.at("timeout").get<std::string>()));
-  const std::shared_ptr<const Roster> roster = agent.get_network().get_identity().roster;
   const std::string site = normalise_text(request.value("site", ""));
-  TOCSIN_RETURN_IF_ERROR(check_site_name(*roster, site));
-  std::vector<HostIndex> hosts;
-  const std::uint64_t stride = std::max(request.value("batch_count", HostIndex{1}), HostIndex{1});
-  for (std::uint64_t index = request.value("batch_index", HostIndex{0});
-       index < roster->get_host_count(); index += stride) {
-    if (site.empty() || roster->get_site_names()[roster->get_site_index(index)] == site)
-      hosts.push_back(index);
-  }
-  return agent.get_context().node.start_fleet_query(
-      hosts, timeout,
-      [roster, own_report = make_self_report(agent, overlay::kMaxReportBytes),
-       service_name = request.value("service", ""), is_raw = request.value("raw", false),
-       send_reply](const std::vector<overlay::HostReport>& answers) {
-        if (is_raw) return send_reply(encode_answers(*roster, answers));
-        if (is_unknown_service(answers, own_report, service_name)) {
+  TOCSIN_RETURN_IF_ERROR(check_site_name(*agent.get_network().get_identity().roster, site));
+  return agent.get_fleet_queries().start_query(
+      site, overlay::ReportDetail::Summary, timeout,
+      [own_report =
+           make_self_report(agent, overlay::kMaxReportBytes, overlay::ReportDetail::Summary),
+       service_name = request.value("service", ""),
+       send_reply](const Result<FleetAnswers>& answers) {
+        if (!answers) return send_reply(tl::unexpected(answers.error()));
+        if (is_unknown_service(answers->reports, own_report, service_name)) {
           return send_reply(
               make_error("no host that answered has service=\"{}\"", escape_bytes(service_name)));
         }
-        send_reply(summarize_fleet(*roster, answers, service_name));
-      },
-      get_current_time());
+        send_reply(summarize_fleet(answers->hosts, answers->reports, service_name));
+      });
+}
+
+Result<> handle_fleet_answers_request(Agent& agent, const Json& request,
+                                      const ReplySender& send_reply) {
+  FleetQueries& queries = agent.get_fleet_queries();
+  if (request.contains("query_id")) {
+    send_reply(queries.take_page(request.at("query_id"), request.at("offset")));
+    return {};
+  }
+  TOCSIN_ASSIGN_OR_RETURN(timeout, parse_duration(request.at("timeout").get<std::string>()));
+  const overlay::ReportDetail detail = request.value("is_summary", false)
+                                           ? overlay::ReportDetail::Summary
+                                           : overlay::ReportDetail::Full;
+  return queries.start_query(
+      "", detail, timeout, [&queries, send_reply](Result<FleetAnswers> answers) {
+        if (!answers) return send_reply(tl::unexpected(answers.error()));
+        send_reply(queries.take_page(queries.store_answers(std::move(*answers)), 0));
+      });
 }
 
 }  // namespace tocsin

@@ -54,8 +54,8 @@ class FleetConsensus {
   [[nodiscard]] bool lacks_directive(const SelfReport& report) const {
     return report.newest_directive_unix_ms() < directive_time_;
   }
-  [[nodiscard]] bool has_known_bug(const ServiceReport& service) const {
-    return attacked_services_.contains(service.name());
+  [[nodiscard]] bool has_known_bug(const std::string& service_name) const {
+    return attacked_services_.contains(service_name);
   }
   // Whether the other hosts with this build have a filter that this one has not.
   [[nodiscard]] bool lacks_filter(const ServiceReport& service) const {
@@ -99,11 +99,6 @@ class FleetConsensus {
   std::uint64_t directive_time_ = 0;
 };
 
-fleet_wire::AlertState get_alert_state(const ServiceReport& service) {
-  return service.has_refuted_alert() || service.has_retired_filter() ? fleet_wire::NOT_REPRODUCED
-                                                                     : service.alert_state();
-}
-
 // The state of a service that has neither an unsaved nor a disabled filter.
 std::string classify_filters(const ServiceReport& service, const FleetConsensus& fleet) {
   if (fleet.lacks_filter(service) || service.has_unstopped_bug()) return "exposed";
@@ -112,7 +107,7 @@ std::string classify_filters(const ServiceReport& service, const FleetConsensus&
   const fleet_wire::AlertState state = get_alert_state(service);
   // On a day without a worm, a refuted alert is a forgery.
   const bool is_refutation_reliable =
-      service.can_verify() && !service.is_gate_closed() && fleet.has_known_bug(service);
+      service.can_verify() && !service.is_gate_closed() && fleet.has_known_bug(service.name());
   if (state == fleet_wire::NO_ALERT || !fleet_wire::AlertState_IsValid(state) ||
       (state == fleet_wire::NOT_REPRODUCED && !is_refutation_reliable))
     return "no_filter";
@@ -129,6 +124,9 @@ void select_service(SelfReport& report, const std::string& name) {
   bugs.erase(std::remove_if(bugs.begin(), bugs.end(),
                             [&](const auto& bug) { return bug.service() != name; }),
              bugs.end());
+  const bool is_detached = std::ranges::count(report.detached_services(), name) > 0;
+  report.clear_detached_services();
+  if (is_detached) report.add_detached_services(name);
 }
 
 // Returns the members of kStateNames that apply.
@@ -140,6 +138,8 @@ std::set<std::string> classify_host(const SelfReport& report, const FleetConsens
   add_state(fleet.lacks_directive(report), "missing_directive");
   add_state(report.omits_bugs(), "truncated");
   add_state(report.services().empty(), "no_filter");
+  for (const Bytes& name : report.detached_services())
+    add_state(fleet.has_known_bug(name), "exposed");
   for (const BugReport& bug : report.bugs()) add_state(bug.reach_time() != 0, "reached");
   for (const ServiceReport& service : report.services()) {
     add_state(!service.can_verify(), "cannot_verify");
@@ -206,10 +206,9 @@ class Outbreak {
     return rows;
   }
 
-  [[nodiscard]] Json list_attackers(const Roster& roster) const {
+  [[nodiscard]] Json list_attackers(const std::vector<RosterHost>& roster_hosts) const {
     std::multimap<std::string, RosterHost> hosts_by_address;
-    for (HostIndex index = 0; index < roster.get_host_count(); ++index) {
-      const RosterHost host = roster.get_host(index);
+    for (const RosterHost& host : roster_hosts) {
       if (attackers_.contains(host.address.address))
         hosts_by_address.emplace(host.address.address, host);
     }
@@ -257,6 +256,49 @@ class Outbreak {
   std::uint32_t report_count_ = 0;
 };
 
+// The hosts by the policy that they have in force.
+class PolicyTable {
+ public:
+  void add_report(const std::string& host_name, const SelfReport& report) {
+    const Key key{report.policy_version(), report.newest_policy_version(), report.policy_error()};
+    if (rows_.size() >= kMaxListedRowCount) return;
+    std::set<std::string> absent_services;
+    for (const Bytes& name : report.absent_services()) absent_services.insert(escape_bytes(name));
+    Row& row = rows_.try_emplace(key, Row{host_name, absent_services}).first->second;
+    ++row.host_count;
+    std::erase_if(row.absent_services,
+                  [&](const std::string& name) { return !absent_services.contains(name); });
+  }
+
+  // Empty in a fleet without a policy.
+  [[nodiscard]] Json list_rows() const {
+    Json rows = Json::array();
+    if (rows_.size() == 1 && rows_.begin()->first == Key()) return rows;
+    for (const auto& [key, row] : rows_) {
+      rows.push_back({{"version", std::get<0>(key)},
+                      {"newest_version", std::get<1>(key)},
+                      {"error", escape_bytes(std::get<2>(key), 1024)},
+                      {"host_count", row.host_count},
+                      {"absent_services", row.absent_services},
+                      {"example_host", row.example_host}});
+    }
+    std::stable_sort(rows.begin(), rows.end(), [](const Json& first, const Json& second) {
+      return first.at("host_count") > second.at("host_count");
+    });
+    return rows;
+  }
+
+ private:
+  using Key = std::tuple<std::uint64_t, std::uint64_t, Bytes>;
+  struct Row {
+    std::string example_host;
+    std::set<std::string> absent_services;  // On all of its hosts, as after a misspelt unit.
+    std::size_t host_count = 0;
+  };
+
+  std::map<Key, Row> rows_;
+};
+
 template <typename EventWriter>
 void write_bug_events(const BugReport& bug, EventWriter write_event) {
   const auto add_bug_line = [&](const char* name, std::uint64_t time, Json fields = {}) {
@@ -280,7 +322,13 @@ void write_bug_events(const BugReport& bug, EventWriter write_event) {
 
 }  // namespace
 
-Json summarize_fleet(const Roster& roster, const std::vector<overlay::HostReport>& answers,
+fleet_wire::AlertState get_alert_state(const ServiceReport& service) {
+  return service.has_refuted_alert() || service.has_retired_filter() ? fleet_wire::NOT_REPRODUCED
+                                                                     : service.alert_state();
+}
+
+Json summarize_fleet(const std::vector<RosterHost>& roster_hosts,
+                     const std::vector<overlay::HostReport>& answers,
                      const std::string& service_name) {
   // Each report is parsed twice, because those of a large fleet take much memory.
   const auto parse_report = [&](const overlay::HostReport& answer, SelfReport& report) {
@@ -302,8 +350,9 @@ Json summarize_fleet(const Roster& roster, const std::vector<overlay::HostReport
   std::map<std::string, Json> counts_by_site;
   Json hosts = Json::array();
   Outbreak outbreak;
+  PolicyTable policies;
   for (const overlay::HostReport& answer : answers) {
-    const RosterHost host = roster.get_host(answer.host);
+    const RosterHost& host = roster_hosts.at(answer.host);
     Json& site_counts = counts_by_site.try_emplace(host.site, empty_counts).first->second;
     const auto increment_count = [&](const std::string& key) {
       for (Json* counts : {&totals, &site_counts}) (*counts)[key] = counts->at(key).get<int>() + 1;
@@ -313,6 +362,7 @@ Json summarize_fleet(const Roster& roster, const std::vector<overlay::HostReport
     if (SelfReport report; parse_report(answer, report)) {
       states = classify_host(report, fleet);
       outbreak.add_report(report);
+      policies.add_report(host.name, report);
     }
     increment_count("host_count");
     for (const std::string& state : states) increment_count(state + "_count");
@@ -326,9 +376,10 @@ Json summarize_fleet(const Roster& roster, const std::vector<overlay::HostReport
   return {{"self_reported", true},
           {"totals", std::move(totals)},
           {"sites", std::move(sites)},
+          {"policies", policies.list_rows()},
           {"builds", outbreak.list_builds()},
           {"filters", outbreak.list_filters()},
-          {"attackers", outbreak.list_attackers(roster)},
+          {"attackers", outbreak.list_attackers(roster_hosts)},
           {"hosts", std::move(hosts)}};
 }
 

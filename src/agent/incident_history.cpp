@@ -4,13 +4,13 @@
 #include <nlohmann/json.hpp>
 
 #include "agent/saved_state.h"
-#include "common/endpoint.h"
 
 namespace tocsin {
 namespace {
 
 constexpr int kMaxBugCount = 32;
 constexpr int kMaxSourceCount = 16;
+constexpr int kMaxDetachedServiceCount = 64;
 
 // Keeps the first half of the sources, which may have infected the host, and the latest ones.
 void add_source(fleet_wire::BugReport& bug, const std::string& address, std::uint64_t count,
@@ -178,12 +178,27 @@ void IncidentHistory::add_event(const nlohmann::json& event) {
   });
 }
 
+void IncidentHistory::record_detachment(const std::string& service, Protocol protocol,
+                                        std::uint16_t port) {
+  auto& services = *history_.mutable_detached_services();
+  services.erase(std::remove_if(services.begin(), services.end(),
+                                [&](const auto& entry) { return entry.name() == service; }),
+                 services.end());
+  if (services.size() >= kMaxDetachedServiceCount) services.erase(services.begin());
+  fleet_wire::DetachedService& entry = *services.Add();
+  entry.set_name(service);
+  entry.set_is_udp(protocol == Protocol::Udp);
+  entry.set_port(port);
+  save_history();
+}
+
 void IncidentHistory::acknowledge_attacks() {
   for (fleet_wire::BugReport& bug : *history_.mutable_bugs()) {
     bug.clear_reach_time();
     bug.clear_sources();
   }
   history_.clear_crashes();
+  history_.clear_detached_services();
   history_.clear_unexplained_execs();
   history_.clear_credential_alert_ids();
   save_history();

@@ -5,6 +5,7 @@
 
 #include "agent/background_writer.h"
 #include "agent/self_report.pb.h"
+#include "common/endpoint.h"
 #include "platform/files.h"
 
 namespace tocsin {
@@ -24,10 +25,13 @@ class IncidentHistory {
   [[nodiscard]] Result<> load_history(const std::string& host_name, ByteView host_key);
   void set_host(const std::string& host_name, ByteView host_key);
   void add_event(const nlohmann::json& event);
-  // Forgets that exploits reached the host, their sources, and crashes without an alert.
+  void record_detachment(const std::string& service, Protocol protocol, std::uint16_t port);
+  // Forgets that exploits reached the host, their sources, crashes without an alert, and detached
+  // services.
   void acknowledge_attacks();
 
   [[nodiscard]] const auto& get_bugs() const { return history_.bugs(); }
+  [[nodiscard]] const auto& get_detached_services() const { return history_.detached_services(); }
   [[nodiscard]] const auto& get_unexplained_crashes() const { return history_.crashes(); }
   [[nodiscard]] const auto& get_credential_alert_ids() const {
     return history_.credential_alert_ids();

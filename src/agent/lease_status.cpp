@@ -63,7 +63,7 @@ std::vector<std::string> list_lease_warnings(const overlay::NodeStatus& node,
   } else if (node.is_handover_overdue) {
     warnings.push_back(fmt::format(
         "the previous witnesses still count, because {} of the roster's are heard and {} must be; "
-        "mark absent hosts with installed=no",
+        "mark absent hosts with installed=no, or run `tocsin issuer remove`",
         node.heard_witnesses.size(), node.witness_quorum));
   }
   if (!node.overdue_services.empty()) {

@@ -17,8 +17,15 @@ void LiveEnforcement::set_filters(const ExecutionFilterSet& filters) {
   handle_report();
 }
 
-void LiveEnforcement::add_filter(const BugId& bug_id, const ExecutionFilter& filter) {
-  if (const auto monitor = monitor_.lock()) monitor->add_execution_filter(bug_id, filter);
+void LiveEnforcement::add_filter(const BugId& bug_id, const ExecutionFilter& filter,
+                                 int guard_process_id) {
+  if (const auto monitor = monitor_.lock()) {
+    if (boosts_.empty()) {
+      boosts_.emplace_back(monitor->get_installer_process_id());
+      boosts_.emplace_back(guard_process_id);
+    }
+    monitor->add_execution_filter(bug_id, filter);
+  }
   handle_report();
 }
 
@@ -29,6 +36,7 @@ bool LiveEnforcement::is_current() const {
 
 void LiveEnforcement::handle_report() {
   if (!is_current()) return;
+  boosts_.clear();
   const auto previous_failures = std::exchange(failures_, *monitor_.lock()->get_filter_failures());
   for (const auto& [bug_id, reason] : failures_) {
     // A filter of another build is expected not to fit.

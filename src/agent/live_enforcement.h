@@ -1,12 +1,14 @@
 #pragma once
 
 #include <functional>
+#include <list>
 #include <map>
 #include <memory>
 #include <vector>
 
 #include "agent/event_log.h"
 #include "common/token_bucket.h"
+#include "resources/priority_boost.h"
 #include "supervisor/live_service.h"
 
 namespace tocsin {
@@ -22,7 +24,8 @@ class LiveEnforcement {
     monitor_ = std::move(monitor);
   }
   void set_filters(const ExecutionFilterSet& filters);
-  void add_filter(const BugId& bug_id, const ExecutionFilter& filter);
+  // The guard and the process that applies the filter have a raised priority until the report.
+  void add_filter(const BugId& bug_id, const ExecutionFilter& filter, int guard_process_id);
   void send_exec_decision(const ExecDecision& decision) const {
     if (const auto monitor = monitor_.lock()) monitor->send_exec_decision(decision);
   }
@@ -53,6 +56,7 @@ class LiveEnforcement {
   EventLog& events_;
   std::string service_;
   std::weak_ptr<ExecutionFilterInstaller> monitor_;
+  std::list<PriorityBoost> boosts_;
   bool is_backend_open_ = false;
   std::map<BugId, std::string> failures_;
   std::vector<std::function<void()>> report_handlers_;

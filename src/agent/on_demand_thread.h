@@ -5,6 +5,8 @@
 #include <system_error>
 #include <thread>
 
+#include "resources/thread_priority.h"
+
 namespace tocsin {
 
 // An idle writer thread ends after this time. Each thread holds a process ID, and a drill runs
@@ -16,7 +18,10 @@ inline constexpr std::chrono::seconds kThreadIdleTimeout{1};
 [[nodiscard]] inline bool restart_thread(std::thread& thread, std::function<void()> function) {
   if (thread.joinable()) thread.join();
   try {
-    thread = std::thread(std::move(function));
+    thread = std::thread([function = std::move(function)] {
+      inherit_main_thread_priority();
+      function();
+    });
   } catch (const std::system_error&) {
     return false;
   }

@@ -15,7 +15,13 @@ std::shared_ptr<const overlay::Membership> make_membership(const Roster& roster)
                        .site_index = roster.get_site_index(index),
                        .is_counted = host.is_counted()});
   }
-  return std::make_shared<overlay::Membership>(roster.get_version(), std::move(members));
+  // In a smaller fleet, release 0.5.0 accepts alerts from every host.
+  const Roster* const base = roster.get_base();
+  const bool needs_base =
+      roster.get_revision() > 1 && base->get_host_count() > overlay::kMaxWitnessCount;
+  return std::make_shared<overlay::Membership>(
+      roster.get_version(), std::move(members), overlay::Membership::RingLookup::Scan,
+      roster.get_revision(), needs_base ? make_membership(*base) : nullptr);
 }
 
 OverlayNetwork::OverlayNetwork(asio::io_context& io_context, HostIdentity identity)

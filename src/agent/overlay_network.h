@@ -42,6 +42,9 @@ class OverlayNetwork final : public overlay::NetworkEnvironment {
     transport_->send_datagram(peer, payload, security);
   }
   void send_roster_offer(HostIndex peer) override { transport_->send_roster_offer(peer); }
+  void send_introduction(const PublicKey& key, const Endpoint& destination, ByteView payload) {
+    transport_->send_introduction(key, destination, payload);
+  }
   std::size_t get_queued_bytes(HostIndex peer) override {
     return transport_->get_queued_bytes(peer);
   }
@@ -52,6 +55,9 @@ class OverlayNetwork final : public overlay::NetworkEnvironment {
     return identity_.key.sign_message(statement);
   }
   bool verify_statement(HostIndex signer, ByteView statement, ByteView signature) override;
+  std::optional<Bytes> compute_peer_mac(HostIndex peer, ByteView message) override {
+    return transport_->compute_peer_mac(peer, message);
+  }
   void set_timer(TimePoint deadline) override;
 
  private:

@@ -5,6 +5,7 @@
 #include <asio/io_context.hpp>
 #include <set>
 
+#include "common/stop_reasons.h"
 #include "config/private_paths.h"
 #include "guard/proxy/proxy_protocol.h"
 #include "platform/clock.h"
@@ -27,9 +28,8 @@ BuildId compute_policy_build_id(const BuildId& build_id, const CallPolicySetting
 }
 
 Result<LiveService> supervise_service(asio::io_context& io_context, SupervisorSettings settings,
-                                      const Config& host_config, LiveServiceHandlers handlers) {
-  return ServiceMonitor::create(io_context, std::move(settings),
-                                host_config.supervisor_socket_directory, std::move(handlers))
+                                      LiveServiceHandlers handlers) {
+  return ServiceMonitor::create(io_context, std::move(settings), std::move(handlers))
       .map([](const std::shared_ptr<ServiceMonitor>& monitor) {
         return LiveService{monitor, monitor, monitor};
       });
@@ -52,7 +52,7 @@ WorkerPoolOptions make_pool_options(const ServiceConfig& config, OpaqueReplicaSp
 }
 
 ProtectedService::ProtectedService(const HostContext& context, FilterCatalog& catalog,
-                                   ServiceConfig config, std::function<void()> on_build_changed)
+                                   ServiceConfig config, std::function<void(bool)> on_build_changed)
     : context_(context),
       catalog_(catalog),
       config_(std::move(config)),
@@ -62,6 +62,7 @@ ProtectedService::ProtectedService(const HostContext& context, FilterCatalog& ca
                   [this](const Alert& alert, VerdictHandler handler) {
                     submit_alert(alert, ClaimMatching::AnyViolation, std::move(handler));
                   }) {
+  if (config_.guard.data_path == DataPath::Kernel) stop_reason_ = kUnrecordedStopReason;
   record_config();
   set_gate_override({});  // A detached guard may still have one from the previous agent.
 }
@@ -77,7 +78,8 @@ Result<> ProtectedService::connect_live_service(const Config& host_config) {
   SupervisorSettings settings = config_.supervisor;
   settings.private_paths = list_private_paths(host_config);
   settings.instance_directory = host_config.data_directory.string();
-  if (!settings.command.empty())
+  const bool is_windows_service = !settings.windows_service.empty();
+  if (!settings.command.empty() || is_windows_service)
     settings.lock_directory =
         (host_config.data_directory / "services" / (config_.name + ".lock")).string();
   const LiveServiceHandlers handlers{
@@ -96,13 +98,14 @@ Result<> ProtectedService::connect_live_service(const Config& host_config) {
             is_partially_stopped_ = true;
             record_stop_reason(reason);
           },
-      .on_exec_query = std::bind_front(&ProtectedService::handle_exec_query, this)};
+      .on_exec_query = std::bind_front(&ProtectedService::handle_exec_query, this),
+      .on_effect = std::bind_front(&ProtectedService::handle_effect, this)};
   TOCSIN_ASSIGN_OR_RETURN(
-      live,
-      config_.guard.data_path == DataPath::Kernel
-          ? context_.attacher.attach_service(config_, std::move(settings), handlers)
-          : supervise_service(context_.io_context, std::move(settings), host_config, handlers));
+      live, config_.guard.data_path == DataPath::Kernel
+                ? context_.attacher.attach_service(config_, std::move(settings), handlers)
+                : supervise_service(context_.io_context, std::move(settings), handlers));
   live_ = std::move(live);
+  if (is_windows_service) live_.controller->set_enforced(config_.guard.mode == GuardMode::Enforce);
   catalog_.set_live_service(live_.filters, config_);
   return {};
 }
@@ -146,7 +149,13 @@ void ProtectedService::handle_ready(RunningService service) {
 
 void ProtectedService::serve_build(const RunningService& service) {
   const bool is_new_build = !pool_ || last_start_->build_id != service.build_id;
+  const bool is_extension = is_new_build && pool_ && stop_reason_.empty() &&
+                            last_start_->process_id == service.process_id &&
+                            service.replica_spec.extends_build(last_start_->replica_spec);
+  if (is_new_build && pool_ && last_start_->process_id != service.process_id)
+    previous_build_end_time_ = stop_time_;
   last_start_ = service;
+  if (first_start_unix_ns_ == 0) first_start_unix_ns_ = get_unix_time_ns();
   if (is_new_build) {
     abandon_checks();
     std::set<std::string> module_names;
@@ -161,7 +170,7 @@ void ProtectedService::serve_build(const RunningService& service) {
     screening_.set_bypass_description({});
     is_seed_data_outdated_ = false;
     start_pool();
-    on_build_changed_();
+    on_build_changed_(is_extension);
   } else {
     follow_replica_spec();
   }
@@ -174,7 +183,7 @@ void ProtectedService::open_pending_backend() {
   if (!catalog_.get_live_enforcement().is_current() || !std::exchange(is_backend_pending_, false))
     return;
   const RunningService& service = *last_start_;
-  catalog_.handle_filter_report();  // A supervisor of version 0.3.0 sends none.
+  catalog_.handle_filter_report();
   stop_reason_.clear();
   is_partially_stopped_ = false;
   context_.guard.set_backend(config_.name, service.backend, service.build_flag, service.routes);
@@ -207,7 +216,9 @@ void ProtectedService::handle_stopped(const std::string& reason) {
 
 void ProtectedService::record_stop_reason(const std::string& reason) {
   if (reason == stop_reason_) return;
+  if (stop_reason_.empty()) stop_time_ = get_current_time();
   stop_reason_ = reason;
+  if (reason == kUnrecordedStopReason) return;
   spdlog::warn("service={} stopped: {}", config_.name, escape_bytes(reason, 1024));
   context_.events.write_event("service_stopped", {{"service", config_.name}, {"reason", reason}});
 }
@@ -225,6 +236,7 @@ void ProtectedService::start_pool() {
   input_filters_ = std::make_unique<InputFilterUpdater>(
       context_.io_context, *pool_, std::bind_front(&ProtectedService::install_input_filter, this));
   start_detector();
+  for (const ExecQuery& query : std::exchange(interrupted_queries_, {})) handle_exec_query(query);
   ledger_.set_replicas(last_start_->build_id, pool_spec_);
   reverifier_.start_passes();
   context_.node.handle_replica_change(get_current_time());

@@ -6,9 +6,11 @@
 #include <list>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "agent/alert_reverifier.h"
 #include "agent/filter_catalog.h"
+#include "agent/replica_tester.h"
 #include "agent/service_screening.h"
 #include "agent/verdict_ledger.h"
 #include "config/config.h"
@@ -29,9 +31,10 @@ class ProtectedService {
  public:
   using VerdictHandler = std::function<void(const CheckResult&)>;
 
-  // on_build_changed runs before a new build is served.
+  // on_build_changed runs before a new build is served. Its argument is true if the running process
+  // has only loaded further libraries.
   ProtectedService(const HostContext& context, FilterCatalog& catalog, ServiceConfig config,
-                   std::function<void()> on_build_changed);
+                   std::function<void(bool)> on_build_changed);
 
   ~ProtectedService() { fail_waiting_checks(); }
 
@@ -68,6 +71,9 @@ class ProtectedService {
     return pool_ ? pool_->get_status() : WorkerPoolStatus{};
   }
   [[nodiscard]] bool has_working_replicas() const;
+  // Of the present pool's latest service test: a ReplayReach as text, or "untested".
+  [[nodiscard]] const std::string& get_test_result() const { return test_result_; }
+  void record_test(std::string result, const std::string& error);
   [[nodiscard]] VerdictLedger& get_ledger() { return ledger_; }
   [[nodiscard]] const VerdictLedger& get_ledger() const { return ledger_; }
   [[nodiscard]] TimePoint get_gate_override() const { return gate_override_; }
@@ -75,8 +81,13 @@ class ProtectedService {
   [[nodiscard]] const std::optional<RunningService>& get_last_start() const { return last_start_; }
   // Empty while the service is running.
   [[nodiscard]] const std::string& get_stop_reason() const { return stop_reason_; }
+  [[nodiscard]] bool is_observer_responsive() const {
+    return !live_.observer || live_.observer->is_responsive();
+  }
   [[nodiscard]] const ServiceScreening& get_screening() const { return screening_; }
   [[nodiscard]] const AlertReverifier& get_reverifier() const { return reverifier_; }
+  // Empty unless the search for a crash's exploit is overdue.
+  [[nodiscard]] std::string describe_slow_crash_search() const;
   [[nodiscard]] std::uint64_t get_check_count(Verdict verdict) const {
     return check_counts_.at(static_cast<std::size_t>(verdict));
   }
@@ -87,6 +98,7 @@ class ProtectedService {
     Bug bug;
     BugId bug_id;
     std::optional<ReplicaGap> gap;  // As in CheckResult.
+    bool is_confirmed_live = false;
   };
 
   struct PendingCheck {
@@ -119,6 +131,8 @@ class ProtectedService {
   // Polls a failed pool, and rechecks the stored alerts once it works again.
   void watch_for_repair();
   void send_replica_settings();
+  // Contains each of unreviewed_bugs_ whose proof needs a substitute of the replica's start.
+  void review_start_dependencies();
   // Returns true if one of the paths may be a library that the pool's replicas have yet to get.
   bool request_libraries(const std::vector<std::string>& absent_paths);
   void wait_for_libraries(std::list<PendingCheck>::iterator check);
@@ -136,11 +150,13 @@ class ProtectedService {
       VerdictHandler handler,
       std::string description = "the service has not started, or changed during the check") const;
   void handle_filter_hit(ExecutionFilterHit hit);
+  [[nodiscard]] bool has_stopped_effect(ViolationType type, TimePoint start_time) const;
   void report_crash(std::optional<std::uint64_t> target_address);
   void handle_stopped(const std::string& reason);
   void record_unexplained_crash(const std::string& reason);
   void handle_crash(const ServiceCrash& crash);
   void handle_exec(const ServiceExec& exec);
+  void handle_effect(const Effect& effect);
   void handle_exec_query(const ExecQuery& query);
   // Every bug has its checks, and native replays have proven those of critical calls.
   [[nodiscard]] bool are_calls_decided_natively() const;
@@ -164,7 +180,7 @@ class ProtectedService {
   HostContext context_;
   FilterCatalog& catalog_;
   ServiceConfig config_;
-  std::function<void()> on_build_changed_;
+  std::function<void(bool)> on_build_changed_;
   std::optional<RunningService> last_start_;
   std::vector<std::weak_ptr<std::function<void()>>> abandonment_handlers_;
   bool is_seed_data_outdated_ = false;
@@ -176,19 +192,30 @@ class ProtectedService {
   OpaqueReplicaSpec pool_spec_;
   // The target addresses of the crashes under analysis. The next detector takes them over.
   std::vector<std::optional<std::uint64_t>> unexplained_crashes_;
+  TimePoint first_unexplained_crash_time_;
   // It also takes over these, because their request may have loaded the library that made them.
   std::deque<std::pair<TimePoint, ServiceExec>> recent_execs_;
   std::optional<std::string> deferred_crash_reason_;  // While requested libraries are awaited.
   Timer replacement_timer_;                           // Set while the pool is outdated.
   Timer library_timer_;
-  Timer repair_timer_;  // Set while the pool has failed.
+  Timer review_timer_;
+  std::set<BugId> unreviewed_bugs_;  // A violation in the live service removes one.
+  Timer repair_timer_;               // Set while the pool has failed.
+  std::string test_result_ = "untested";
   TimePoint gate_override_;
-  TimePoint last_filter_time_;  // When a filter was last sent to the guard.
+  TimePoint stop_time_;                // When the service last ceased to run.
+  TimePoint previous_build_end_time_;  // Earlier input went to a process of another build.
+  TimePoint last_filter_time_;         // When a filter was last sent to the guard.
   ServiceScreening screening_;
   AlertReverifier reverifier_;
   VerdictLedger ledger_{context_, config_.name};
   // Screened input that reaches a contained bug, until that bug has its execution filter.
   std::vector<std::pair<BugId, GuardClient::VerdictSender>> waiting_screenings_;
+  // A request may load a library and so change the build. The next detector gets these again.
+  std::deque<std::pair<TimePoint, Effect>> recent_effects_;
+  std::vector<ExecQuery> interrupted_queries_;  // For the reviewer of the next pool.
+  std::map<ViolationType, TimePoint> last_hit_times_;
+  std::int64_t first_start_unix_ns_ = 0;            // As in EffectProfile.
   TimePoint confirmation_time_ = TimePoint::min();  // Of the latest contained bug.
   std::shared_ptr<DeferredStart> deferred_start_;   // Resetting it cancels its timer.
   bool is_partially_stopped_ = false;  // The back end stays open for its remaining listeners.
@@ -197,6 +224,7 @@ class ProtectedService {
   std::shared_ptr<WorkerPool> pool_;
   std::unique_ptr<Detector> detector_;
   std::unique_ptr<ExecReviewer> exec_reviewer_;
+  std::unique_ptr<ReplicaTester> replica_tester_;
   std::unique_ptr<InputFilterUpdater> input_filters_;
 };
 

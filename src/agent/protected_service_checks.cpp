@@ -7,6 +7,12 @@
 #include "verifier/session_input.h"
 
 namespace tocsin {
+namespace {
+
+// The review starts another worker, which must not compete with saving and flooding the alert.
+constexpr Duration kStartReviewDelay = std::chrono::seconds(1);
+
+}  // namespace
 
 void ProtectedService::call_when_abandoned(const std::shared_ptr<std::function<void()>>& handler) {
   std::erase_if(abandonment_handlers_, [](const auto& entry) { return entry.expired(); });
@@ -20,9 +26,12 @@ void ProtectedService::abandon_checks() {
   reverifier_.stop_passes();
   replacement_timer_.reset();
   repair_timer_.reset();
+  review_timer_.reset();
   catalog_.set_replica_failure(false);
   input_filters_.reset();
+  if (exec_reviewer_) interrupted_queries_ = exec_reviewer_->list_open_queries();
   exec_reviewer_.reset();
+  replica_tester_.reset();
   detector_.reset();
   pool_.reset();
   for (PendingCheck& check : std::exchange(pending_checks_, {})) {
@@ -113,7 +122,7 @@ ProtectedService::Proof ProtectedService::record_proof(const Alert& alert, const
   Proof proof{EncodedAlert(alert), bug, compute_bug_id(bug.type, bug.code_location),
               std::move(gap)};
   context_.archive.remember_alert(proof.alert);
-  input_filters_->offer_input(bug, to_script(alert));
+  if (!is_effect_type(bug.type)) input_filters_->offer_input(bug, to_script(alert));
   return proof;
 }
 
@@ -141,11 +150,20 @@ void ProtectedService::install_filter(Proof proof, Filter filter) {
       filter.substitute.empty() ? Reachability::Confirmed : Reachability::Contained;
   const Bug bug{filter.type, filter.code_location};
   const bool is_covered = filter.execution.covers_bug;
-  const bool is_new_bug =
-      !catalog_.get_records().contains(compute_bug_id(bug.type, bug.code_location));
+  const BugId bug_id = compute_bug_id(bug.type, bug.code_location);
+  const bool is_new_bug = !catalog_.get_records().contains(bug_id);
+  if (filter.substitute.empty() && !proof.is_confirmed_live && !filter.execution.effect &&
+      get_pool_status().has_start_gap && (is_new_bug || catalog_.is_contained(bug_id))) {
+    unreviewed_bugs_.insert(bug_id);
+    start_timer(review_timer_, kStartReviewDelay, &ProtectedService::review_start_dependencies);
+  }
   if (detector_ && has_call_check(filter.execution))
     std::ranges::copy(detector_->list_earlier_signatures(),
                       std::back_inserter(filter.execution.call_profile.earlier_signatures));
+  if (std::optional<EffectProfile>& effect = filter.execution.effect) {
+    if (detector_) effect->earlier_subjects = detector_->list_earlier_subjects(effect->type);
+    effect->first_start_unix_ns = first_start_unix_ns_;
+  }
   last_filter_time_ = get_current_time();
   catalog_.install_filter(std::move(proof.alert), std::move(filter));
   if (!is_covered && is_new_bug) reverifier_.reset_backoff();

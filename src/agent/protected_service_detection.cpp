@@ -15,6 +15,7 @@ constexpr Duration kEnforcementMargin = std::chrono::seconds(1);
 constexpr std::size_t kMaxRecentExecCount = 16;
 constexpr Duration kMaxRecentExecAge = std::chrono::seconds(10);
 constexpr std::size_t kMaxUnexplainedCrashCount = 16;
+constexpr Duration kCrashSearchWarningDelay = std::chrono::seconds(10);
 
 }  // namespace
 
@@ -36,7 +37,7 @@ void ProtectedService::start_detector() {
           },
       .on_variant =
           [this](const Bug& bug, const ReplayScript& script, bool was_forwarded) {
-            input_filters_->offer_input(bug, script, was_forwarded);
+            if (!is_effect_type(bug.type)) input_filters_->offer_input(bug, script, was_forwarded);
           },
       .on_unexplained_crash =
           [this](const std::string& reason) {
@@ -50,24 +51,46 @@ void ProtectedService::start_detector() {
           [this](const ReplicaGap& gap) {
             context_.events.write_event("exec_unexplained",
                                         {{"service", config_.name}, {"reason", describe_gap(gap)}});
-          }};
+          },
+      .get_suspect_sessions =
+          [this](const std::vector<Bytes>& hints, Detector::SessionsHandler handler) {
+            context_.guard.get_suspect_sessions(config_.name, hints, std::move(handler));
+          },
+      .has_stopped_effect = std::bind_front(&ProtectedService::has_stopped_effect, this)};
   exec_reviewer_ = std::make_unique<ExecReviewer>(
-      *pool_, ExecReviewer::Handlers{
-                  .get_recent_sessions = handlers.get_recent_sessions,
-                  .is_bug_disabled =
-                      [this](const Bug& bug) {
-                        return catalog_.is_disabled(compute_bug_id(bug.type, bug.code_location));
-                      },
-                  .on_decision = std::bind_front(&LiveEnforcement::send_exec_decision,
-                                                 &catalog_.get_live_enforcement())});
+      context_.io_context, *pool_,
+      ExecReviewer::Handlers{.get_recent_sessions = handlers.get_recent_sessions,
+                             .is_bug_disabled =
+                                 [this](const Bug& bug) {
+                                   return catalog_.is_disabled(
+                                       compute_bug_id(bug.type, bug.code_location));
+                                 },
+                             .on_decision = std::bind_front(&LiveEnforcement::send_exec_decision,
+                                                            &catalog_.get_live_enforcement())});
   detector_ = std::make_unique<Detector>(context_.io_context, *pool_, config_.detector,
                                          std::move(handlers));
+  if (!unreviewed_bugs_.empty())
+    start_timer(review_timer_, {}, &ProtectedService::review_start_dependencies);
+  test_result_ = "untested";
+  replica_tester_ = std::make_unique<ReplicaTester>(
+      context_, config_.name, *detector_, [this](const SelfTestResult& result) {
+        record_test(std::string(to_string(*result.reach)), result.error);
+      });
   deferred_crash_reason_.reset();
   for (const auto& target_address : unexplained_crashes_) detector_->report_crash(target_address);
   for (const auto& [time, exec] : recent_execs_) {
     if (get_current_time() < time + kMaxRecentExecAge)
       detector_->report_exec(exec.call.path, exec.call.arguments);
   }
+  for (const auto& [time, effect] : recent_effects_) {
+    if (get_current_time() < time + kMaxRecentExecAge) detector_->report_effect(effect);
+  }
+}
+
+void ProtectedService::handle_effect(const Effect& effect) {
+  if (recent_effects_.size() == kMaxRecentExecCount) recent_effects_.pop_front();
+  recent_effects_.emplace_back(get_current_time(), effect);
+  if (detector_) detector_->report_effect(effect);
 }
 
 void ProtectedService::handle_exec(const ServiceExec& exec) {
@@ -80,7 +103,7 @@ void ProtectedService::handle_exec(const ServiceExec& exec) {
 void ProtectedService::handle_exec_query(const ExecQuery& query) {
   if (!detector_) return;
   exec_reviewer_->review_call(query);
-  detector_->report_paused_exec(query.call);
+  if (!is_effect_type(query.call.type)) detector_->report_paused_exec(query.call);
 }
 
 bool ProtectedService::are_calls_decided_natively() const {
@@ -95,14 +118,27 @@ bool ProtectedService::are_calls_decided_natively() const {
 void ProtectedService::handle_filter_hit(ExecutionFilterHit hit) {
   hit.bug_id = catalog_.find_bug_id(hit.bug_id);
   catalog_.get_live_enforcement().handle_hit(hit);
+  if (const auto record = catalog_.get_records().find(hit.bug_id);
+      record != catalog_.get_records().end())
+    last_hit_times_[record->second.bug.type] = get_current_time();
+  // The check of an effect is its whole filter, so a hit needs no search and starts no screening.
+  if (catalog_.is_effect(hit.bug_id)) return confirm_bug(hit.bug_id);
   if (catalog_.get_records().contains(hit.bug_id)) {
     if (detector_) detector_->report_filter_hit();
+    unreviewed_bugs_.erase(hit.bug_id);
     confirm_bug(hit.bug_id);
     if (get_current_time() < confirmation_time_ + kEnforcementMargin) return;
     return report_bypass(hit.bug_id, "an execution filter stopped it in the live service", {});
   }
   // An inherited check has acted, so this build has the bug and needs an alert that reaches it.
   if (hit.action == HitAction::EndedProcess) report_crash(std::nullopt);
+}
+
+bool ProtectedService::has_stopped_effect(ViolationType type, TimePoint start_time) const {
+  const auto hit = last_hit_times_.find(type);
+  return (hit != last_hit_times_.end() && hit->second >= start_time) ||
+         std::ranges::any_of(exec_reviewer_->list_open_queries(),
+                             [&](const ExecQuery& query) { return query.call.type == type; });
 }
 
 void ProtectedService::confirm_bug(const BugId& bug_id) {
@@ -113,9 +149,17 @@ void ProtectedService::confirm_bug(const BugId& bug_id) {
 
 void ProtectedService::report_crash(std::optional<std::uint64_t> target_address) {
   if (!detector_) return;
+  if (unexplained_crashes_.empty()) first_unexplained_crash_time_ = get_current_time();
   if (unexplained_crashes_.size() < kMaxUnexplainedCrashCount)
     unexplained_crashes_.push_back(target_address);
   detector_->report_crash(target_address);
+}
+
+std::string ProtectedService::describe_slow_crash_search() const {
+  const Duration duration = get_current_time() - first_unexplained_crash_time_;
+  if (unexplained_crashes_.empty() || duration < kCrashSearchWarningDelay) return {};
+  return fmt::format("no replay has explained the crash for {} s",
+                     duration / std::chrono::seconds(1));
 }
 
 void ProtectedService::record_unexplained_crash(const std::string& reason) {
@@ -135,8 +179,11 @@ void ProtectedService::handle_detection(Detection detection) {
   recent_execs_.clear();
   Finding& finding = detection.finding;
   const bool has_reached_service =
-      detection.source != DetectionSource::Screening || config_.guard.mode == GuardMode::Observe;
+      !detection.is_stopped_live &&
+      (detection.source != DetectionSource::Screening || config_.guard.mode == GuardMode::Observe);
   Proof proof = record_proof(finding.alert, finding.bug, finding.gap);
+  proof.is_confirmed_live = detection.source == DetectionSource::CrashMonitor ||
+                            detection.source == DetectionSource::ExecMonitor;
   nlohmann::json fields{{"detector", to_string(detection.source)}};
   if (finding.may_hold_credential) fields["may_hold_credential"] = true;
   if (detection.is_attributed) {
@@ -159,9 +206,18 @@ void ProtectedService::handle_detection_filter(Filter filter) {
 }
 
 void ProtectedService::handle_known_bug_reached(const Bug& bug, const ObservedSession& session) {
+  const bool follows_live_event =
+      !unexplained_crashes_.empty() ||
+      (bug.type == ViolationType::FunctionArgument && !recent_execs_.empty());
+  // After a rollback, the log still has the exploits that the patched build has answered.
+  if (!follows_live_event && session.last_input_time < previous_build_end_time_) return;
   unexplained_crashes_.clear();
   recent_execs_.clear();
   const BugId bug_id = compute_bug_id(bug.type, bug.code_location);
+  // A shadow sample may reach the bug only in a replica, which lacks the data of its start.
+  if (!follows_live_event && get_pool_status().has_start_gap && catalog_.is_contained(bug_id))
+    return;
+  if (follows_live_event) unreviewed_bugs_.erase(bug_id);
   confirm_bug(bug_id);
   for (PendingCheck& check : pending_checks_) {
     if (check.proof && check.proof->bug_id == bug_id) check.proof->gap.reset();
@@ -174,7 +230,7 @@ void ProtectedService::handle_known_bug_reached(const Bug& bug, const ObservedSe
                                {"first_seen_unix_ms", catalog_.record_first_seen_time(bug_id)}});
   const auto record = catalog_.get_records().find(bug_id);
   const bool was_enforced = record != catalog_.get_records().end() && record->second.is_enforced &&
-                            !catalog_.is_disabled(bug_id) &&
+                            !catalog_.is_disabled(bug_id) && !is_effect_type(bug.type) &&
                             config_.guard.mode != GuardMode::Observe &&
                             session.last_input_time > last_filter_time_ + kEnforcementMargin;
   if (!was_enforced) return;
@@ -215,7 +271,8 @@ void ProtectedService::send_screening_verdict(const SessionResult& result,
   if (check.verdict != Verdict::Verified) return send_verdict({ScreeningOutcome::Pass});
   const BugId bug_id = compute_bug_id(check.bug.type, check.bug.code_location);
   // The replay stops at a violation, so it has not classified the input after a disabled bug's.
-  if (catalog_.is_disabled(bug_id)) return send_verdict({ScreeningOutcome::EndedEarly, bug_id});
+  if (catalog_.is_disabled(bug_id) || is_effect_type(check.bug.type))
+    return send_verdict({ScreeningOutcome::EndedEarly, bug_id});
   // Harmless input has such a proof too. The live check sees the real call.
   if (const auto record = catalog_.get_records().find(bug_id);
       record != catalog_.get_records().end() &&

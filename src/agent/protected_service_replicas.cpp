@@ -3,6 +3,7 @@
 #include <asio/io_context.hpp>
 
 #include "agent/protected_service.h"
+#include "verifier/session_input.h"
 
 namespace tocsin {
 namespace {
@@ -59,6 +60,36 @@ void ProtectedService::watch_for_repair() {
   if (has_failure)
     return start_timer(repair_timer_, kRepairPollInterval, &ProtectedService::watch_for_repair);
   if (std::exchange(repair_timer_, nullptr)) reverifier_.start_passes();
+}
+
+void ProtectedService::record_test(std::string result, const std::string& error) {
+  test_result_ = std::move(result);
+  context_.events.write_event("service_tested", {{"service", config_.name},
+                                                 {"build_id", last_start_->build_id.to_hex()},
+                                                 {"result", test_result_},
+                                                 {"error", error}});
+}
+
+void ProtectedService::review_start_dependencies() {
+  constexpr std::size_t kMaxSampleCount = 16;
+  context_.guard.get_recent_sessions(config_.name, [this, token = std::weak_ptr(review_timer_)](
+                                                       std::vector<ObservedSession> sessions) {
+    if (token.expired()) return;
+    // The last message of any other may have crashed the live service.
+    std::erase_if(sessions, std::not_fn(&ObservedSession::is_answered));
+    for (const BugId& bug_id : unreviewed_bugs_) {
+      const auto record = catalog_.get_records().find(bug_id);
+      if (record == catalog_.get_records().end()) continue;
+      const Result<Alert> alert = context_.archive.load_alert(record->second.alert_id);
+      if (!alert) continue;
+      pool_->review_start(to_script(*alert), record->second.bug,
+                          select_test_samples(sessions, kMaxSampleCount),
+                          [this, bug_id = bug_id](const std::optional<ReplicaGap>& gap) {
+                            if (unreviewed_bugs_.erase(bug_id) > 0 && gap)
+                              catalog_.contain_bug(bug_id, describe_gap(*gap));
+                          });
+    }
+  });
 }
 
 void ProtectedService::send_replica_settings() {

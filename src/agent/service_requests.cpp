@@ -10,23 +10,14 @@ constexpr std::size_t kMaxReportedReplyBytes = std::size_t{16} << 10;
 // A service with a probe has none unless is_requested.
 void collect_test_samples(Agent& agent, const ProtectedService& service, bool is_requested,
                           std::function<void(Json)> handler) {
-  constexpr std::size_t kMaxSampleCount = 4;
-  constexpr std::size_t kMaxSampleBytes = std::size_t{64} << 10;
   const ServiceConfig& config = service.get_config();
   if (!is_requested && !config.supervisor.replica.probe_request.empty())
     return handler(Json::array());
   agent.get_context().guard.get_recent_sessions(
       config.name, [handler = std::move(handler)](const std::vector<ObservedSession>& sessions) {
         Json samples = Json::array();
-        for (const ObservedSession& session : sessions) {
-          if (samples.size() == kMaxSampleCount) break;
-          if (session.is_truncated || session.messages.empty() ||
-              count_session_bytes(session.messages) > kMaxSampleBytes)
-            continue;
-          const ReplayScript script = list_replay_scripts(session).front();
-          if (count_session_bytes(script.recorded_replies) > 0)
-            samples.push_back(encode_hex(encode_script(script)));
-        }
+        for (const ReplayScript& sample : select_test_samples(sessions))
+          samples.push_back(encode_hex(encode_script(sample)));
         handler(std::move(samples));
       });
 }
@@ -45,17 +36,12 @@ Result<> handle_running_build_request(Agent& agent, const Json& request,
   const auto retry = std::make_shared<std::function<void()>>(
       [&agent, request, send_reply] { run_on_running_build(agent, request, send_reply); });
   service->call_when_abandoned(retry);
-  return handle_sandbox_request(
-      *service->get_pool(), request,
-      [&agent, retry, send_reply, name = service->get_config().name,
-       build_id = service->get_last_start()->build_id](Result<Json> reply) {
-        if (reply && reply->contains("passed")) {
-          agent.get_context().events.write_event(
-              "service_tested",
-              {{"service", name}, {"build_id", build_id.to_hex()}, {"error", reply->at("error")}});
-        }
-        send_reply(std::move(reply));
-      });
+  return handle_sandbox_request(*service->get_pool(), request,
+                                [service = service, retry, send_reply](Result<Json> reply) {
+                                  if (reply && reply->contains("result"))
+                                    service->record_test(reply->at("result"), reply->at("error"));
+                                  send_reply(std::move(reply));
+                                });
 }
 
 Result<> handle_sandbox_request(WorkerPool& pool, const Json& request,
@@ -76,8 +62,10 @@ Result<> handle_sandbox_request(WorkerPool& pool, const Json& request,
   pool.run_self_test(
       [send_reply](const SelfTestResult& result) {
         send_reply(Json{{"passed", result.error.empty()},
+                        {"result", to_string(result.reach.value_or(ReplayReach::Divergence))},
+                        {"login_detail", result.login_detail},
                         {"started", result.has_started},
-                        {"answered", result.has_answered},
+                        {"answered", result.error.empty()},
                         {"traceable", result.is_traceable},
                         {"reply", escape_bytes(result.reply, kMaxReportedReplyBytes)},
                         {"replay_ms", to_milliseconds(result.replay_duration)},

@@ -36,12 +36,16 @@ screening_wire::Setup ServiceScreening::make_setup() const {
     if (!catalog_.may_block_input(catalog_.find_bug_id(bug_id)))
       setup.add_disabled_bug_ids(Bytes(bug_id.as_bytes()));
   }
+  for (const std::string& location : unchecked_locations_) setup.add_unchecked_locations(location);
   return setup;
 }
 
 void ServiceScreening::update_guard() {
   const std::uint64_t fingerprint = catalog_.get_execution_fingerprint();
-  if (std::exchange(setup_fingerprint_, fingerprint) != fingerprint)
+  const std::vector<std::string> previous_locations =
+      std::exchange(unchecked_locations_, catalog_.list_unchecked_locations());
+  if (std::exchange(setup_fingerprint_, fingerprint) != fingerprint ||
+      previous_locations != unchecked_locations_)
     guard_.discard_verdicts(service_);
   const BugProtection protection = catalog_.get_weakest_protection();
   guard_.set_screening_policy(

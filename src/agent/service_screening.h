@@ -40,6 +40,7 @@ class ServiceScreening {
   ScreenerLauncher launcher_;
   std::string bypass_description_;
   std::uint64_t setup_fingerprint_ = 0;
+  std::vector<std::string> unchecked_locations_;
   std::shared_ptr<void> lifetime_token_ = std::make_shared<bool>();  // The catalog lives longer.
 };
 

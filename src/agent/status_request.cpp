@@ -1,7 +1,11 @@
 #include "agent/control_requests.h"
+#include "agent/enrolment/host_enrolment.h"
 #include "agent/lease_status.h"
 #include "agent/listener_health.h"
+#include "agent/listening_ports.h"
+#include "agent/policy/host_policy.h"
 #include "agent/saved_state.h"
+#include "common/stop_reasons.h"
 #include "platform/clock.h"
 #include "resources/host_resources.h"
 
@@ -55,22 +59,28 @@ Json describe_guard(const GuardServiceStatus& guard) {
   return description;
 }
 
-std::string find_service_listener_fault(const ProtectedService& service,
-                                        const GuardServiceStatus& guard) {
-  const auto& start = service.get_last_start();
-  return find_listener_fault(service.get_config().guard, guard, start ? start->backend : Endpoint(),
-                             start ? start->routes : std::vector<BackendRoute>());
-}
-
-// A guard or supervisor outlives the upgrade of its agent.
+// A guard or observer outlives the upgrade of its agent.
 std::string describe_version(const std::string& version) {
   return version.empty() ? "0.5.0 or older" : version;
+}
+
+// Empty if the detector can read the input of every port.
+std::string find_detection_fault(const ProtectedService& service, const GuardServiceStatus& guard) {
+  const auto& start = service.get_last_start();
+  if (!start) return "";
+  const bool lacks_secrets =
+      guard.counters.missing_secret_count > 0 && guard.counters.decrypted_session_count == 0;
+  if (lacks_secrets && start->tls_error.empty())
+    return "its clients use TLS, and no OpenSSL or GnuTLS has exported the secrets";
+  return lacks_secrets || std::ranges::any_of(start->routes, &BackendRoute::uses_tls)
+             ? start->tls_error
+             : "";
 }
 
 // The ports are those on which the service listened at its last start, whatever is configured.
 Json describe_attachment(const ProtectedService& service) {
   const AttachmentTarget& target = service.get_config().target;
-  Json description{{"ports", Json::array()}};
+  Json description{{"ports", Json::array()}, {"tls_ports", Json::array()}};
   if (!target.unit.empty()) description["unit"] = target.unit;
   if (!target.cgroup.empty()) description["cgroup"] = target.cgroup;
   if (service.get_config().guard.listen.port == 0) description["listen"] = "";
@@ -78,6 +88,7 @@ Json describe_attachment(const ProtectedService& service) {
   for (const BackendRoute& route : service.get_last_start()->routes) {
     description["ports"].push_back(
         {{"protocol", to_string(route.protocol)}, {"listen", to_string(route.backend)}});
+    if (route.uses_tls) description["tls_ports"].push_back(route.backend.port);
   }
   if (!description["ports"].empty()) description.update(Json(description["ports"].front()));
   return description;
@@ -92,13 +103,18 @@ Json describe_service(const Agent& agent, const ProtectedService& service,
       guard.gate != GateState::Starting &&
       (guard.gate != GateState::Holding || settings.mode == GuardMode::Observe);
   const auto& start = service.get_last_start();
-  const std::string listener_error = find_service_listener_fault(service, guard);
+  const std::string listener_error = find_listener_fault(service.get_config().guard, guard);
   Json description{
       {"name", settings.name},
       {"data_path", to_string(settings.data_path)},
       {"listen", to_string(settings.listen)},
       {"protocol", to_string(settings.protocol)},
       {"mode", to_string(settings.mode)},
+      {"reached", std::ranges::any_of(agent.get_incidents().get_bugs(),
+                                      [&](const auto& bug) {
+                                        return bug.service() == settings.name &&
+                                               bug.reach_time() != 0;
+                                      })},
       {"serving", is_gate_open && guard.has_backend && listener_error.empty() &&
                       !service.is_partially_stopped() &&
                       !service.get_screening().is_holding_all_input(guard)},
@@ -109,6 +125,7 @@ Json describe_service(const Agent& agent, const ProtectedService& service,
       {"gate_policy", to_string(settings.gate_policy)},
       {"gate_override_remaining_ms", get_remaining_ms(service.get_gate_override())},
       {"exempt_networks", Json::array()},
+      {"can_detect", find_detection_fault(service, guard).empty()},
       {"tracing_error", pool.tracing_error},
       {"filter_count", filters.get_enforced_count()},
       {"unsaved_filter_count", filters.unsaved_count},
@@ -184,6 +201,15 @@ Json describe_resources(const ResourceStatus& resources) {
           {"shortage", resources.shortage}};
 }
 
+Json describe_unprotected_listeners(const Agent& agent) {
+  const std::optional<PortSet> ports = list_unprotected_ports(agent);
+  if (!ports) return Json::object();
+  Json names = Json::array();
+  for (const auto& [protocol, port] : *ports)
+    names.push_back(fmt::format("{}/{}", port, to_string(protocol)));
+  return {{"unprotected_listener_count", names.size()}, {"unprotected_listeners", names}};
+}
+
 // Lists the conditions that need an operator.
 std::vector<std::string> list_warnings(const Agent& agent, const overlay::NodeStatus& node,
                                        const TransportStatus& transport) {
@@ -207,6 +233,8 @@ Json describe_host(const Agent& agent,
               {"site", host.site},
               {"roster_version", identity.roster->get_version()},
               {"roster_host_count", identity.roster->get_host_count()},
+              {"enrolment", agent.get_enrolment().describe_enrolment()},
+              {"policy", agent.get_policy().describe_policy()},
               {"peer_count", node.peer_count},
               {"key_cloned", transport.is_key_cloned},
               {"store_failure_count", agent.get_context().store.get_status().failed_commit_count},
@@ -296,6 +324,8 @@ std::vector<std::string> list_host_warnings(const Agent& agent) {
         service, alert_id));
   }
   add_warning("the roster has a new peer port", agent.get_listen_error());
+  std::ranges::move(agent.get_enrolment().list_warnings(), std::back_inserter(warnings));
+  std::ranges::move(agent.get_policy().list_warnings(), std::back_inserter(warnings));
   add_warning("the last reload was refused", agent.get_reload_error());
   add_warning("a peer offers a newer roster", agent.get_roster_error());
   return warnings;
@@ -317,13 +347,24 @@ std::vector<std::string> list_service_warnings(const Agent& agent, const Protect
     add_warning("is monitored by another version, until it restarts",
                 describe_version(start->monitor_version));
   }
-  add_warning("is not running", service.get_stop_reason());
+  const std::string& stop_reason = service.get_stop_reason();
+  add_warning(stop_reason == kUnrecordedStopReason ? "is not ready" : "is not running",
+              stop_reason);
+  if (!service.is_observer_responsive())
+    add_warning("may have changed or crashed unnoticed", "its tocsin-observer does not respond");
   if (const auto& start = service.get_last_start()) {
     for (const std::string& port : start->unprotected_ports)
       add_warning("has an unprotected port, because its replicas do not open it", port);
+    for (const std::string& text : start->port_warnings)
+      add_warning("differs from its table", "it " + text);
+    for (const std::string& text :
+         list_address_mismatches(service.get_config(), start->backend, start->routes))
+      add_warning("differs from its table", "it " + text);
   }
   add_warning("CANNOT BE VERIFIED, so an alert may not protect it",
               find_verification_fault(agent, service));
+  add_warning("cannot detect an exploit inside TLS, so only other hosts' alerts protect it",
+              find_detection_fault(service, guard));
   add_warning("may be vulnerable, because an alert is unverifiable",
               service.get_ledger().describe_state(fleet_wire::UNVERIFIABLE));
   add_warning("may be vulnerable, because an alert has no verdict yet",
@@ -338,20 +379,50 @@ std::vector<std::string> list_service_warnings(const Agent& agent, const Protect
   if (const auto entry = execs.find(service.get_config().name); entry != execs.end())
     add_warning("ran a program that a client may have named, and its replay is unverifiable",
                 entry->second);
+  add_warning("may be vulnerable, because a crash is still being analysed",
+              service.describe_slow_crash_search());
   add_warning("crashed without an alert",
               agent.get_incidents().get_unexplained_crash(service.get_config().name));
   add_warning(service.get_config().guard.data_path == DataPath::Kernel ? "is not guarded"
                                                                        : "serves no client",
-              find_service_listener_fault(service, guard));
+              find_listener_fault(service.get_config().guard, guard));
   std::ranges::move(service.get_screening().list_warnings(guard), std::back_inserter(warnings));
   return warnings;
 }
 
-Result<> handle_status_request(Agent& agent, const Json& /*request*/,
-                               const ReplySender& send_reply) {
+std::optional<PortSet> list_unprotected_ports(const Agent& agent) {
+  std::optional<PortSet> ports = list_listening_ports();
+  if (!ports) return std::nullopt;
+  const HostIdentity& identity = agent.get_network().get_identity();
+  const std::uint16_t peer_port = identity.roster->get_host(identity.index).address.port;
+  ports->erase({Protocol::Tcp, peer_port});
+  ports->erase({Protocol::Udp, peer_port});
+  ports->erase({Protocol::Tcp, agent.get_config().metrics_listen.port});
+  ports->erase({Protocol::Tcp, kDefaultConsolePort});
+  for (const auto& [name, service] : agent.get_services()) {
+    const GuardServiceSettings& settings = service->get_config().guard;
+    for (std::size_t index = 0; index < settings.count_listeners(); ++index) {
+      const ListenerSettings listener = settings.get_listener(index);
+      ports->erase({listener.protocol, listener.listen.port});
+    }
+    if (const auto& start = service->get_last_start()) {
+      ports->erase({settings.protocol, start->backend.port});
+      for (const BackendRoute& route : start->routes)
+        ports->erase({route.protocol, route.backend.port});
+    }
+  }
+  return ports;
+}
+
+Result<> handle_status_request(Agent& agent, const Json& request, const ReplySender& send_reply) {
+  // This reads every socket of the machine, which a drill shares among 1,000 agents.
+  const bool lists_listeners = request.value("lists_listeners", Json()) == true;
   agent.get_context().guard.get_status(
-      [&agent, send_reply](const Result<std::vector<GuardServiceStatus>>& guard_statuses) {
-        send_reply(describe_host(agent, guard_statuses));
+      [&agent, send_reply,
+       lists_listeners](const Result<std::vector<GuardServiceStatus>>& guard_statuses) {
+        Json status = describe_host(agent, guard_statuses);
+        if (lists_listeners) status.update(describe_unprotected_listeners(agent));
+        send_reply(status);
       });
   return {};
 }

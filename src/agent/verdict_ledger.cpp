@@ -1,15 +1,18 @@
 #include "agent/verdict_ledger.h"
 
 #include <algorithm>
+#include <asio/io_context.hpp>
 #include <nlohmann/json.hpp>
 
 #include "platform/clock.h"
+#include "resources/thread_priority.h"
 
 namespace tocsin {
 namespace {
 
 // The overlay retries sooner, unless it has dropped the alert because a filter covers it.
 constexpr Duration kMaxRetryDelay = std::chrono::minutes(5);
+constexpr Duration kPackageLookupDelay = std::chrono::seconds(10);
 
 }  // namespace
 
@@ -34,6 +37,7 @@ void VerdictLedger::set_replicas(const BuildId& build_id, OpaqueReplicaSpec spec
   }
   spec_ = std::move(spec);
   if (std::exchange(build_id_, build_id) == build_id) return;
+  lookup_timer_.reset();
   package_version_ = {};
   const auto alert_ids = context_.store.get_reader()
                              .list_non_reproducing_alerts(get_declaration_id())
@@ -56,8 +60,20 @@ void VerdictLedger::record_verdict(const AlertId& alert_id, const CheckResult& r
   entries_.push_back({alert_id, result, get_current_time()});
   if (is_repeated || result.verdict == Verdict::Inconclusive) return;
   write_state_event(entries_.back());
-  if (!package_version_.valid())
-    package_version_ = std::async([spec = spec_] { return find_package_version(spec); }).share();
+  if (lookup_timer_) return;
+  lookup_timer_ = std::make_shared<asio::steady_timer>(context_.io_context, kPackageLookupDelay);
+  lookup_timer_->async_wait([this, timer = std::weak_ptr(lookup_timer_)](std::error_code) {
+    if (!timer.expired()) start_package_lookup();
+  });
+}
+
+void VerdictLedger::start_package_lookup() const {
+  if (package_version_.valid()) return;
+  const auto find_version = [spec = spec_, location = package_location_] {
+    inherit_main_thread_priority();
+    return find_package_version(spec, location);
+  };
+  package_version_ = std::async(find_version).share();
 }
 
 void VerdictLedger::write_state_event(const Entry& entry) {
@@ -113,9 +129,11 @@ std::string VerdictLedger::describe_state(fleet_wire::AlertState state) const {
   return fmt::format("alert={}: {}", latest->alert_id.to_hex(), latest->result.description);
 }
 
-std::string VerdictLedger::get_package_version() const {
-  const bool is_ready = package_version_.valid() &&
-                        package_version_.wait_for(Duration::zero()) != std::future_status::timeout;
+std::string VerdictLedger::get_package_version(const std::string& code_location) const {
+  if (build_id_ == BuildId() || (!lookup_timer_ && code_location.empty())) return {};
+  if (std::exchange(package_location_, code_location) != code_location) package_version_ = {};
+  start_package_lookup();
+  const bool is_ready = package_version_.wait_for(Duration::zero()) != std::future_status::timeout;
   return is_ready ? package_version_.get() : "";
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <asio/steady_timer.hpp>
 #include <deque>
 #include <future>
 #include <set>
@@ -43,12 +44,15 @@ class VerdictLedger {
   [[nodiscard]] fleet_wire::AlertState get_state() const;
   // Describes the latest alert in that state, or returns an empty string.
   [[nodiscard]] std::string describe_state(fleet_wire::AlertState state) const;
-  // Empty until an alert has a verdict here and the package database has been read.
-  [[nodiscard]] std::string get_package_version() const;
+  // code_location is that of a proven bug, or empty. Without one the result is empty until an alert
+  // has a verdict here. It is also empty until the package database has been read. That takes
+  // several times the CPU time of a check, so it starts with this call or 10 s after the verdict.
+  [[nodiscard]] std::string get_package_version(const std::string& code_location) const;
 
  private:
   [[nodiscard]] BuildId get_declaration_id() const;
   void write_state_event(const Entry& entry);
+  void start_package_lookup() const;
 
   HostContext context_;
   std::string service_;
@@ -56,7 +60,9 @@ class VerdictLedger {
   OpaqueReplicaSpec spec_;
   std::deque<Entry> entries_;
   std::set<AlertId> declared_alert_ids_;
-  std::shared_future<std::string> package_version_;
+  std::shared_ptr<asio::steady_timer> lookup_timer_;  // Null until the build has a verdict.
+  mutable std::string package_location_;
+  mutable std::shared_future<std::string> package_version_;
 };
 
 // "not_reproduced" and the like; "none" for NO_ALERT.

@@ -24,14 +24,23 @@ bool can_verify(const Agent& agent, const ProtectedService& service) {
   return service.has_working_replicas() && find_verification_fault(agent, service).empty();
 }
 
+std::string get_package_version(const ProtectedService& service) {
+  const auto& records = service.get_catalog().get_records();
+  const auto latest = std::ranges::max_element(
+      records, {}, [](const auto& entry) { return entry.second.first_seen_unix_ms; });
+  return service.get_ledger().get_package_version(
+      latest == records.end() ? "" : latest->second.bug.code_location);
+}
+
 Json describe_verdicts(const Agent& agent, const ProtectedService& service) {
   const VerdictLedger& ledger = service.get_ledger();
   const fleet_wire::AlertState state = ledger.get_state();
   return {{"can_verify", can_verify(agent, service)},
           {"verification_error", find_verification_fault(agent, service)},
+          {"replica_test", service.get_test_result()},
           {"alert_state", get_state_name(state)},
           {"alert_detail", ledger.describe_state(state)},
-          {"package_version", ledger.get_package_version()}};
+          {"package_version", get_package_version(service)}};
 }
 
 Result<> handle_service_declare_request(Agent& agent, const Json& request,

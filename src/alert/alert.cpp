@@ -6,6 +6,7 @@ namespace {
 constexpr ByteView kMagic = "TSCA";
 
 std::uint8_t choose_version(const Alert& alert) {
+  if (is_effect_type(alert.type)) return 4;
   if (alert.layout.has_extensions()) return 3;
   return alert.layout.empty() ? 1 : 2;
 }
@@ -66,7 +67,7 @@ Result<> validate_session(const Session& session) {
 
 Result<> validate_alert(const Alert& alert) {
   TOCSIN_RETURN_IF_ERROR(validate_service_name(alert.service));
-  if (alert.type < ViolationType::ExecutionControl || alert.type > ViolationType::BufferOverflow) {
+  if (!is_known_violation_type(static_cast<std::uint32_t>(alert.type))) {
     return make_error("alert type={} is unknown", static_cast<int>(alert.type));
   }
   TOCSIN_RETURN_IF_ERROR(validate_session(alert.messages));
@@ -76,7 +77,8 @@ Result<> validate_alert(const Alert& alert) {
 
 Bytes encode_alert(const Alert& alert) {
   Bytes output(kMagic);
-  append_big_endian(output, choose_version(alert));
+  const std::uint8_t version = choose_version(alert);
+  append_big_endian(output, version);
   append_big_endian(output, static_cast<std::uint8_t>(alert.type));
   append_big_endian(output, static_cast<std::uint8_t>(alert.service.size()));
   output += alert.service;
@@ -84,8 +86,8 @@ Bytes encode_alert(const Alert& alert) {
   append_big_endian(output, alert.location.offset);
   append_big_endian(output, alert.location.length);
   append_messages(output, alert.messages);
-  if (!alert.layout.empty()) append_layout(output, alert.layout);
-  if (alert.layout.has_extensions()) append_tls_parameters(output, alert.layout);
+  if (version >= 2) append_layout(output, alert.layout);
+  if (version >= 3) append_tls_parameters(output, alert.layout);
   return output;
 }
 
@@ -118,12 +120,12 @@ Result<Alert> decode_alert(ByteView encoded_alert) {
   }
   Alert alert{std::string(service), static_cast<ViolationType>(type), std::move(messages), location,
               std::move(layout)};
+  TOCSIN_RETURN_IF_ERROR(validate_alert(alert));
   if (version != choose_version(alert)) {
-    return make_error("alert version={} has {} layout, expected version={}", version,
-                      alert.layout.empty() ? "an empty" : "another version's",
+    return make_error("alert version={} has {} layout and type={}, expected version={}", version,
+                      alert.layout.empty() ? "an empty" : "a", to_string(alert.type),
                       choose_version(alert));
   }
-  TOCSIN_RETURN_IF_ERROR(validate_alert(alert));
   return alert;
 }
 

@@ -13,7 +13,7 @@ inline constexpr std::size_t kMaxServiceNameBytes = 64;
 inline constexpr std::size_t kMaxEncodedAlertBytes =
     kMaxSessionBytes + 4 * kMaxSessionMessageCount + kMaxServiceNameBytes + 32 +
     kMaxEncodedLayoutBytes;
-inline constexpr std::uint8_t kMaxAlertVersion = 3;
+inline constexpr std::uint8_t kMaxAlertVersion = 4;
 
 // Evidence of an exploit. It holds nothing that a receiver acts on before replaying it.
 struct Alert {
@@ -43,7 +43,8 @@ struct Alert {
 // The encoding is "TSCA", u8 version, u8 type, u8 length and the service name, the location's three
 // big-endian u32, and the messages (common/replay_script.h). Version 2 appends the layout, and is
 // used only if that is not empty. Version 3 also appends the TLS parameters, and is used only if
-// the layout has extensions. So decode_alert accepts exactly one byte string for each alert.
+// the layout has extensions. Version 4 has the fields of version 3, and is used only and always for
+// an effect type. So decode_alert accepts exactly one byte string for each alert.
 [[nodiscard]] Bytes encode_alert(const Alert& alert);
 [[nodiscard]] Result<Alert> decode_alert(ByteView encoded_alert);
 

@@ -1,10 +1,11 @@
 #include "binding/configuration_values.h"
 
+#include <emmintrin.h>
+
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cctype>
-#include <functional>
-#include <map>
 #include <set>
 
 #include "binding/login_requests.h"
@@ -26,25 +27,60 @@ enum class ValueKind : char {
   EscapedRestOfLine = 'R',
 };
 
-// `text` follows the opening quote.
-Bytes read_quoted_string(ByteView text, char quote) {
-  Bytes value;
-  for (std::size_t offset = 0; offset < text.size() && text[offset] != quote; ++offset) {
-    const ByteView next = text.substr(offset + 1, 1);
-    if (text[offset] == '\\' && (next == "\\" || next == ByteView(&quote, 1))) ++offset;
-    value += text[offset];
-  }
-  return value;
+constexpr auto kIsSeparator = [] {
+  std::array<bool, UINT8_MAX + 1> table{};
+  for (const char byte : kSeparators) table[static_cast<std::uint8_t>(byte)] = true;
+  return table;
+}();
+
+std::size_t skip_bytes(ByteView line, std::size_t offset, bool skips_separators) {
+  while (offset < line.size() &&
+         kIsSeparator[static_cast<std::uint8_t>(line[offset])] == skips_separators)
+    ++offset;
+  return offset;
 }
 
-// As a client writes it in JSON.
-Bytes escape_quotes(ByteView value) {
-  Bytes escaped;
-  for (const char byte : value) {
-    if (byte == '"' || byte == '\\') escaped += '\\';
-    escaped += byte;
+// `text` follows the opening quote. The result refers to `buffer`.
+ByteView read_quoted_string(ByteView text, char quote, Bytes& buffer) {
+  buffer.clear();
+  for (std::size_t offset = 0; offset < text.size() && text[offset] != quote; ++offset) {
+    if (text[offset] == '\\' && offset + 1 < text.size() &&
+        (text[offset + 1] == '\\' || text[offset + 1] == quote))
+      ++offset;
+    buffer += text[offset];
   }
-  return escaped;
+  return buffer;
+}
+
+// As a client writes it in JSON. The result refers to `value` or to `buffer`.
+ByteView escape_quotes(ByteView value, Bytes& buffer) {
+  if (value.find('"') == ByteView::npos && value.find('\\') == ByteView::npos) return value;
+  buffer.clear();
+  for (const char byte : value) {
+    if (byte == '"' || byte == '\\') buffer += '\\';
+    buffer += byte;
+  }
+  return buffer;
+}
+
+// Compares the first and the last byte at 16 offsets at once. Searching for the first byte alone
+// stops every few bytes in a table of strings.
+std::size_t find_bytes(ByteView code, ByteView word, std::size_t offset) {
+  const auto load_bytes = [&](std::size_t begin) {
+    return _mm_loadu_si128(reinterpret_cast<const __m128i*>(code.data() + begin));
+  };
+  const __m128i first_bytes = _mm_set1_epi8(word.front());
+  const __m128i last_bytes = _mm_set1_epi8(word.back());
+  for (; offset + word.size() + sizeof(__m128i) <= code.size(); offset += sizeof(__m128i)) {
+    auto matches = static_cast<unsigned>(_mm_movemask_epi8(
+        _mm_and_si128(_mm_cmpeq_epi8(load_bytes(offset), first_bytes),
+                      _mm_cmpeq_epi8(load_bytes(offset + word.size() - 1), last_bytes))));
+    for (; matches != 0; matches &= matches - 1) {
+      const std::size_t begin = offset + std::countr_zero(matches);
+      if (code.substr(begin, word.size()) == word) return begin;
+    }
+  }
+  return code.find(word, offset);
 }
 
 bool names_credential(ByteView label) {
@@ -56,55 +92,66 @@ bool names_credential(ByteView label) {
 
 class ValueList {
  public:
+  explicit ValueList(const std::function<bool(ByteView)>& is_selected)
+      : is_selected_(is_selected) {}
+
   void add_line(ByteView line, const ConfigurationText& text) {
     line = line.substr(0, line.find_last_not_of(kSpaces) + 1);
     ByteView label = text.name;
     std::size_t word_index = 0;
     for (std::size_t begin = 0, end = 0;
-         (begin = line.find_first_not_of(kSeparators, end)) != ByteView::npos; ++word_index) {
+         (begin = skip_bytes(line, end, /*skips_separators=*/true)) < line.size(); ++word_index) {
       if (word_index == 0 && line[begin] == '#') return;
       const auto add = [&](ByteView value, ValueKind kind) {
         add_value(value, label, kind, text.is_private);
       };
-      end = std::min(line.find_first_of(kSeparators, begin), line.size());
+      end = skip_bytes(line, begin, /*skips_separators=*/false);
       add(line.substr(begin, end - begin), ValueKind::Word);
       // These are also added if they equal the word, because another host's value may be longer.
       const ByteView rest = line.substr(begin, kMaxValueBytes + 1);
       if (begin > 0 && (line[begin - 1] == '"' || line[begin - 1] == '\'')) {
-        const Bytes value = read_quoted_string(rest, line[begin - 1]);
+        const ByteView value = read_quoted_string(rest, line[begin - 1], unquoted_buffer_);
         add(value, ValueKind::QuotedString);
-        add(escape_quotes(value), ValueKind::EscapedQuotedString);
+        add(escape_quotes(value, escaped_buffer_), ValueKind::EscapedQuotedString);
       } else if (word_index < 2) {
         add(rest, ValueKind::RestOfLine);
-        add(escape_quotes(rest), ValueKind::EscapedRestOfLine);
+        add(escape_quotes(rest, escaped_buffer_), ValueKind::EscapedRestOfLine);
       }
       label = line.substr(begin, end - begin);
     }
   }
 
+  [[nodiscard]] bool is_full() const { return value_count_ == kMaxValueCount; }
   [[nodiscard]] std::vector<ConfigurationValue> take_values() { return std::move(values_); }
 
  private:
   void add_value(ByteView value, ByteView label, ValueKind kind, bool is_private) {
-    if (value.size() > kMaxValueBytes || values_.size() == kMaxValueCount) return;
-    const auto hash =
-        static_cast<std::uint16_t>(hash_fnv1a(static_cast<char>(kind) + Bytes(label)) >> 16);
-    values_.push_back(
-        {Bytes(value), hash, ++counts_by_label_[hash], names_credential(label), is_private});
+    if (value.size() > kMaxValueBytes || is_full()) return;
+    ++value_count_;
+    const char prefix = static_cast<char>(kind);
+    const auto hash = static_cast<std::uint16_t>(hash_fnv1a(label, hash_fnv1a({&prefix, 1})) >> 16);
+    const std::uint16_t number = ++counts_by_label_[hash];
+    if (!is_selected_ || is_selected_(value))
+      values_.push_back({Bytes(value), hash, number, names_credential(label), is_private});
   }
 
+  const std::function<bool(ByteView)>& is_selected_;
   std::vector<ConfigurationValue> values_;
-  std::map<std::uint16_t, std::uint16_t> counts_by_label_;
+  std::size_t value_count_ = 0;  // Includes those that are not selected.
+  std::vector<std::uint16_t> counts_by_label_ = std::vector<std::uint16_t>(UINT16_MAX + 1);
+  Bytes unquoted_buffer_;
+  Bytes escaped_buffer_;
 };
 
 }  // namespace
 
 std::vector<ConfigurationValue> list_configuration_values(
-    std::span<const ConfigurationText> texts) {
-  ValueList list;
+    std::span<const ConfigurationText> texts, const std::function<bool(ByteView)>& is_selected) {
+  ValueList list(is_selected);
   for (const ConfigurationText& text : texts) {
     const ByteView content = text.content;
-    for (std::size_t begin = 0, end = 0; begin < content.size(); begin = end + 1) {
+    for (std::size_t begin = 0, end = 0; begin < content.size() && !list.is_full();
+         begin = end + 1) {
       end = std::min(content.find('\n', begin), content.size());
       list.add_line(content.substr(begin, end - begin), text);
     }
@@ -120,18 +167,19 @@ std::vector<ConfigurationText> describe_command_texts(std::span<const Bytes> arg
     const Bytes& previous = arguments[index - 1];
     texts.push_back({previous.starts_with('-') ? previous : Bytes(), arguments[index], true});
   }
-  for (const Bytes& variable : environment) {
+  for (const ByteView variable : environment) {
     const std::size_t name_bytes = variable.find('=');
-    texts.push_back({variable.substr(0, name_bytes), variable.substr(name_bytes + 1)});
+    texts.push_back({Bytes(variable.substr(0, name_bytes)), variable.substr(name_bytes + 1)});
   }
   return texts;
 }
 
 bool is_code_file(ByteView path, ByteView content) {
-  constexpr auto kScriptSuffixes = std::to_array<ByteView>(
-      {".cjs", ".js", ".lua", ".mjs", ".php", ".pl", ".pm", ".py", ".rb", ".sh", ".tcl"});
-  return content.starts_with("#!") || content.find('\0') != ByteView::npos ||
-         std::ranges::any_of(kScriptSuffixes, [&](ByteView end) { return path.ends_with(end); });
+  constexpr auto kScriptSuffixes =
+      std::to_array<ByteView>({".cjs", ".d.ts", ".h", ".js", ".js.map", ".lua", ".md", ".mjs",
+                               ".php", ".pl", ".pm", ".py", ".rb", ".sh", ".tcl"});
+  return std::ranges::any_of(kScriptSuffixes, [&](ByteView end) { return path.ends_with(end); }) ||
+         content.starts_with("#!") || content.find('\0') != ByteView::npos;
 }
 
 bool has_code_word(ByteView code, ByteView word, bool is_library) {
@@ -142,11 +190,8 @@ bool has_code_word(ByteView code, ByteView word, bool is_library) {
   for (char& byte : upper_case)
     byte = static_cast<char>(std::toupper(static_cast<unsigned char>(byte)));
   for (const Bytes& form : std::set{Bytes(word), to_lower_case(word), upper_case}) {
-    const std::boyer_moore_horspool_searcher searcher(form.data(), form.data() + form.size());
-    const char* const end = code.data() + code.size();
-    for (const char* match = code.data(); (match = std::search(match, end, searcher)) != end;
-         ++match) {
-      const auto offset = static_cast<std::size_t>(match - code.data());
+    for (std::size_t offset = 0; (offset = find_bytes(code, form, offset)) != ByteView::npos;
+         ++offset) {
       const std::size_t next = offset + form.size();
       if (!needs_delimiters || ((offset == 0 || !is_word_byte(code[offset - 1])) &&
                                 (next == code.size() || !is_word_byte(code[next]))))
@@ -156,8 +201,7 @@ bool has_code_word(ByteView code, ByteView word, bool is_library) {
   return false;
 }
 
-std::uint32_t hash_fnv1a(ByteView bytes) {
-  std::uint32_t hash = 2166136261;
+std::uint32_t hash_fnv1a(ByteView bytes, std::uint32_t hash) {
   for (const char byte : bytes) hash = (hash ^ static_cast<std::uint8_t>(byte)) * 16777619;
   return hash;
 }

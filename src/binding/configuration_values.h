@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -12,7 +13,7 @@ namespace tocsin::binding {
 
 struct ConfigurationText {
   Bytes name;  // Of the file or variable, or the preceding argument. It labels a line's first word.
-  Bytes content;
+  ByteView content;
   bool is_private = false;  // Other users of the host cannot read it, or it is an argument.
 };
 
@@ -28,15 +29,18 @@ struct ConfigurationValue {
 };
 
 // Returns each word, each quoted string and the rest of each line, outside comments. The last two
-// appear both with and without backslashes before quotes and backslashes.
+// appear both with and without backslashes before quotes and backslashes. Only the first 65,535
+// count. If is_selected is set, it omits the values that it rejects, and the others keep their
+// numbers.
 [[nodiscard]] std::vector<ConfigurationValue> list_configuration_values(
-    std::span<const ConfigurationText> texts);
+    std::span<const ConfigurationText> texts,
+    const std::function<bool(ByteView)>& is_selected = {});
 
-// Describes a command's arguments and its NAME=VALUE variables.
+// Describes a command's arguments and its NAME=VALUE variables. The result refers to both.
 [[nodiscard]] std::vector<ConfigurationText> describe_command_texts(
     std::span<const Bytes> arguments, std::span<const Bytes> environment);
 
-// Whether a file of the service is a program or a script, and not configuration.
+// Whether a file of the service is a program, its source or its manual, and not configuration.
 [[nodiscard]] bool is_code_file(ByteView path, ByteView content);
 
 // Whether `code` holds `word` as a constant, in its own, lower or upper case. A number never
@@ -44,6 +48,7 @@ struct ConfigurationValue {
 // long word may be a part of another one, except in a library.
 [[nodiscard]] bool has_code_word(ByteView code, ByteView word, bool is_library);
 
-[[nodiscard]] std::uint32_t hash_fnv1a(ByteView bytes);
+// `hash` is that of the preceding bytes.
+[[nodiscard]] std::uint32_t hash_fnv1a(ByteView bytes, std::uint32_t hash = 2166136261);
 
 }  // namespace tocsin::binding

@@ -21,11 +21,6 @@ struct Guesses {
   // Output: those whose two decimal numbers have a common divisor, which the service may require.
   GuessSet aligned = 0;
   bool keeps_alignment = false;  // The shift is by that divisor.
-  // Output: those whose shift down to the client's number starts at one that the replica has
-  // issued.
-  GuessSet adjacent = 0;
-  // The replica has run no other request, so the translator has seen each number that it issued.
-  bool is_replica_fresh = false;
 };
 
 }  // namespace tocsin::binding

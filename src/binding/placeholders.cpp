@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <array>
+#include <climits>
 
+#include "binding/escaped_text.h"
 #include "binding/replica_login.h"
 #include "binding/substitution.h"
 #include "binding/value_transform.h"
@@ -140,7 +142,60 @@ void fill_inline_tags(Bytes& message, std::span<const ConfigurationValue> values
   }
 }
 
+constexpr std::size_t kSequenceBytes = 3;
+constexpr int kSequenceHashBits = 18;
+static_assert(kSequenceBytes <= kMinConfiguredValueBytes);
+
+std::size_t hash_sequence(ByteView text, std::size_t offset) {
+  return hash_fnv1a(text.substr(offset, kSequenceBytes)) % (std::size_t{1} << kSequenceHashBits);
+}
+
+// Joins the digit_bits bits of each character after the first skipped_count. Characters outside the
+// alphabet count as zeros, so they keep the alignment.
+Bytes decode_digits(ByteView text, ByteView alphabet, int digit_bits, std::size_t skipped_count) {
+  std::array<std::uint8_t, UINT8_MAX + 1> digit_values{};
+  for (std::size_t index = 0; index < alphabet.size(); ++index)
+    digit_values[static_cast<std::uint8_t>(alphabet[index])] = index % (1U << digit_bits);
+  Bytes bytes;
+  unsigned bits = 0;
+  int bit_count = 0;
+  for (const char digit : text.substr(std::min(skipped_count, text.size()))) {
+    bits = bits << digit_bits | digit_values[static_cast<std::uint8_t>(digit)];
+    if ((bit_count += digit_bits) >= CHAR_BIT)
+      bytes += static_cast<char>(bits >> (bit_count -= CHAR_BIT));
+  }
+  return bytes;
+}
+
 }  // namespace
+
+ValuePrefilter::ValuePrefilter(const Session& messages)
+    : has_sequence_(std::size_t{1} << kSequenceHashBits) {
+  constexpr ByteView kHexDigits = "0123456789abcdef0123456789ABCDEF";
+  constexpr ByteView kBase64Digits =
+      "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/";
+  for (const Bytes& message : messages) {
+    add_text(message);
+    if (may_have_escapes(message)) add_text(unescape_text(message).text);
+    for (const std::size_t phase : {0, 1}) add_text(decode_digits(message, kHexDigits, 4, phase));
+    for (const std::size_t phase : {0, 1, 2, 3})
+      add_text(decode_digits(message, kBase64Digits, 6, phase));
+  }
+}
+
+void ValuePrefilter::add_text(ByteView text) {
+  for (std::size_t offset = 0; offset + kSequenceBytes <= text.size(); ++offset)
+    has_sequence_[hash_sequence(text, offset)] = true;
+}
+
+bool ValuePrefilter::may_contain_value(ByteView value) const {
+  for (std::size_t offset = 0; offset + kSequenceBytes <= value.size(); ++offset) {
+    // A Basic password holds the value without its escapes.
+    if (!has_sequence_[hash_sequence(value, offset)])
+      return value.substr(0, offset + kSequenceBytes).find_first_of("%\\") != ByteView::npos;
+  }
+  return value.size() >= kMinConfiguredValueBytes;
+}
 
 std::optional<ConfiguredMatch> find_configured_value(const ReplayScript& script,
                                                      const MessageRange& word,

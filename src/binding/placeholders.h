@@ -30,6 +30,19 @@ struct ConfiguredMatch {
   ValueTransform transform = ValueTransform::Identity;
 };
 
+// Rules out, in a few nanoseconds each, most values that find_configured_value cannot find in a
+// script. It holds the hashes of all three-byte sequences of the input and of its decodings.
+class ValuePrefilter {
+ public:
+  explicit ValuePrefilter(const Session& messages);
+  [[nodiscard]] bool may_contain_value(ByteView value) const;
+
+ private:
+  void add_text(ByteView text);
+
+  std::vector<bool> has_sequence_;
+};
+
 // Finds the longest value, in any usual encoding, that overlaps `word` and no binding.
 [[nodiscard]] std::optional<ConfiguredMatch> find_configured_value(
     const ReplayScript& script, const MessageRange& word,

@@ -196,8 +196,8 @@ std::size_t find_insertion_offset(ByteView live, ByteView replica) {
   return best_offset;
 }
 
-// Removes the differences that an insertion after `previous` explains: the bytes that it has
-// shifted, and the length field in network byte order that counts it.
+// Removes the bytes that an insertion after `previous` has shifted, and marks the length field in
+// network byte order that may count it.
 void remove_insertion_values(ByteView live, ByteView replica, const ValuePair& previous,
                              std::vector<ValuePair>& values) {
   const ByteView live_rest = live.substr(previous.live.end);
@@ -205,14 +205,17 @@ void remove_insertion_values(ByteView live, ByteView replica, const ValuePair& p
   const std::size_t aligned_bytes = find_insertion_offset(live_rest, replica_rest);
   if (aligned_bytes == std::min(live_rest.size(), replica_rest.size())) return;
   const std::size_t end = previous.live.end + aligned_bytes;
+  const auto is_byte = [](const ValuePair& value) {
+    return !value.is_text && value.live.size() == 1;
+  };
   std::erase_if(values, [&](const ValuePair& value) {
-    const bool is_byte = !value.is_text && value.live.size() == 1;
-    if (value.live.begin >= end) return value.is_uncertain || is_byte;
-    return is_byte && !live.substr(value.live.end).starts_with('\0') &&
-           static_cast<std::uint8_t>(live[value.live.begin] - replica[value.replica.begin]) ==
-               static_cast<std::uint8_t>(live.size() - replica.size());
+    return value.live.begin >= end && (value.is_uncertain || is_byte(value));
   });
   for (ValuePair& value : values) {
+    value.may_be_length =
+        is_byte(value) && !live.substr(value.live.end).starts_with('\0') &&
+        static_cast<std::uint8_t>(live[value.live.begin] - replica[value.replica.begin]) ==
+            static_cast<std::uint8_t>(live.size() - replica.size());
     if (value.is_text || value.live.begin >= end || value.live.end <= end) continue;
     value.replica.end -= value.live.end - end;
     value.live.end = end;

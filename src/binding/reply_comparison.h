@@ -16,6 +16,9 @@ struct ValuePair {
   // The two only have the same offset in replies of different shapes, such as a result and an
   // error.
   bool is_uncertain = false;
+  // The two differ by as much as the replies' lengths, as a length field does, and so does the
+  // index of a member in a list.
+  bool may_be_length = false;
 };
 
 // Returns at most 64 values, from the first kMaxSearchedReplyBytes.

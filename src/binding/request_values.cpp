@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <charconv>
 
 #include "binding/credential_values.h"
 #include "binding/login_requests.h"
@@ -25,9 +26,18 @@ bool is_value_byte(char byte) {
          (byte > ' ' && byte <= '~' && ByteView("\"'&=<>,;:").find(byte) == ByteView::npos);
 }
 
-// Compressed and encrypted data has about one high byte in two.
-bool is_text(ByteView bytes) {
-  return 4 * std::ranges::count_if(bytes, is_high_byte) <= std::ssize(bytes);
+// Returns 0 unless `bytes` starts with a character of two to four bytes.
+std::size_t measure_utf8_character(ByteView bytes) {
+  const auto first = static_cast<std::uint8_t>(bytes.front());
+  const std::size_t length = first < 0xc2 || first > 0xf4 ? 0
+                             : first < 0xe0               ? 2
+                             : first < 0xf0               ? 3
+                                                          : 4;
+  const auto is_continuation = [](char byte) { return (byte & 0xc0) == 0x80; };
+  return length > 0 && length <= bytes.size() &&
+                 std::ranges::all_of(bytes.substr(1, length - 1), is_continuation)
+             ? length
+             : 0;
 }
 
 bool is_filler(ByteView value) {
@@ -35,6 +45,19 @@ bool is_filler(ByteView value) {
   return std::ranges::equal(value, blanked, [](char byte, char filler) {
     return byte == filler || kFillers.find(byte) != ByteView::npos;
   });
+}
+
+// Whether the value is the first element of a RESP array.
+bool is_array_command(ByteView message, ByteRange value) {
+  ByteView head = message.substr(0, value.begin);
+  for (const char type : {'$', '*'}) {
+    if (!head.ends_with("\r\n")) return false;
+    head.remove_suffix(2);
+    while (!head.empty() && is_digit(head.back())) head.remove_suffix(1);
+    if (!head.ends_with(type)) return false;
+    head.remove_suffix(1);
+  }
+  return head.empty() || head.ends_with('\n');
 }
 
 // `line_start` holds the first bytes of the line in which `value` lies.
@@ -48,7 +71,7 @@ bool is_keyword(ByteView message, ByteRange value, ByteView line_start) {
                            (is_value_byte(rest[1]) || rest[1] == '"' || rest[1] == '\'');
   const bool starts_line = value.begin == 0 || message[value.begin - 1] == '\n';
   const Bytes header = to_lower_case(line_start);
-  return is_assigned || rest.starts_with("\":") ||
+  return is_assigned || rest.starts_with("\":") || is_array_command(message, value) ||
          (starts_line && !resembles_token(text) &&
           (rest.starts_with(": ") || rest.starts_with(' '))) ||
          (text.starts_with('/') && rest.starts_with(" HTTP/1.")) || text.ends_with("/1.1") ||
@@ -86,7 +109,8 @@ void add_message_values(const ReplayScript& script, std::size_t message_index,
     const ByteRange range = widen_range(unbound, {offset, offset + 1}, is_value_byte);
     const ByteView text = range.slice(message);
     const bool is_labelled = has_credential_label(message, previous, range);
-    if (!is_filler(text) && (is_labelled || (text.size() >= kMinValueBytes && is_text(text)))) {
+    if (!is_filler(text) &&
+        (is_labelled || (text.size() >= kMinValueBytes && is_mostly_text(text)))) {
       const ByteView line_start = message.substr(line_begin, kMaxHeaderNameBytes);
       values.push_back({{message_index, range},
                         is_labelled,
@@ -128,19 +152,43 @@ bool resembles_credential(const Session& messages, const RequestValue& value) {
   return !value.is_keyword && range.size() <= kMaxUnlabelledCredentialBytes &&
          3 * filler_count < 2 * std::ssize(text) &&
          parse_decimal(text).value_or(UINT64_MAX) > count_session_bytes(messages) &&
-         is_text(context) &&
+         is_mostly_text(context) &&
          (!is_binary || std::ranges::count_if(text, is_text_byte) >= kMinBinaryCredentialBytes);
 }
 
-char get_filler(char byte) {
-  if (!is_word_byte(byte)) return byte;
-  return is_digit(byte) ? '1' : is_upper_case(byte) ? 'A' : 'a';
+std::size_t count_binary_bytes(ByteView bytes) {
+  std::size_t count = 0;
+  for (std::size_t offset = 0; offset < bytes.size();) {
+    const std::size_t length = measure_utf8_character(bytes.substr(offset));
+    count += length == 0 && is_high_byte(bytes[offset]) ? 1 : 0;
+    offset += std::max<std::size_t>(length, 1);
+  }
+  return count;
 }
 
+bool is_mostly_text(ByteView bytes) { return 4 * count_binary_bytes(bytes) <= bytes.size(); }
+
+char get_filler(char byte) { return is_digit(byte) ? '1' : is_upper_case(byte) ? 'A' : 'a'; }
+
 Bytes blank_value(ByteView value) {
-  Bytes blanked = blank_credential(value);
-  for (std::size_t offset = 0; offset < value.size(); ++offset) {
-    if (blanked[offset] != value[offset]) blanked[offset] = get_filler(value[offset]);
+  Bytes blanked(value);
+  for (std::size_t offset = 0, length = 0; offset < value.size(); offset += length) {
+    const ByteView rest = value.substr(offset);
+    const ByteView filler = rest.starts_with("\\u") ? "\\u0061" : "%61";
+    const std::size_t prefix_bytes = filler.find_first_of("06");
+    const char* const end = rest.data() + std::min(rest.size(), filler.size());
+    unsigned code = 0;
+    if (rest.size() >= filler.size() && rest.starts_with(filler.substr(0, prefix_bytes)) &&
+        std::from_chars(rest.data() + prefix_bytes, end, code, 16).ptr == end) {
+      length = filler.size();
+      if (code > INT8_MAX || is_word_byte(static_cast<char>(code)))
+        blanked.replace(offset, length, filler);
+    } else if (length = measure_utf8_character(rest); length > 0) {
+      blanked.replace(offset, length, length, get_filler(rest.front()));
+    } else {
+      length = rest.starts_with('\\') ? 2 : 1;
+      if (is_word_byte(rest.front())) blanked[offset] = get_filler(rest.front());
+    }
   }
   return blanked;
 }

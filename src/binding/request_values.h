@@ -21,9 +21,15 @@ struct RequestValue {
 // part of compressed data.
 [[nodiscard]] bool resembles_credential(const Session& messages, const RequestValue& value);
 
+// Counts the bytes that are neither ASCII nor part of a UTF-8 character.
+[[nodiscard]] std::size_t count_binary_bytes(ByteView bytes);
+// False for compressed and encrypted data, which has nearly one such byte in two.
+[[nodiscard]] bool is_mostly_text(ByteView bytes);
+
 // Returns what overwrites `byte`: a digit stays a digit, and a letter keeps its case.
 [[nodiscard]] char get_filler(char byte);
-// Overwrites the letters and digits outside escape sequences.
+// Overwrites the letters, digits and other UTF-8 characters, also as %XX or \uXXXX. Punctuation
+// stays.
 [[nodiscard]] Bytes blank_value(ByteView value);
 
 }  // namespace tocsin::binding

@@ -43,6 +43,13 @@ bool is_misaligned_word(ByteView request, const ValueMatch& match) {
          match.replica_value.find('\0') != Bytes::npos;
 }
 
+// Stored binary data makes a text protocol's replies look binary. A line end is no part of a token.
+bool is_protocol_text(ByteView request, const ValueMatch& match) {
+  const ByteView value = match.range.slice(request);
+  constexpr std::size_t kMinTokenBytes = 8;
+  return value.size() < kMinTokenBytes && value.find("\r\n") != ByteView::npos;
+}
+
 // A digit in a binary reply is also indexed as a byte, with its neighbour: " 1" is not in " 130".
 bool is_part_of_number(ByteView request, const ValueMatch& match) {
   const ByteView value = match.range.slice(request);
@@ -115,8 +122,7 @@ Bytes Translator::shift_value(ByteView live_value, Bytes value, const Guesses& g
     // A service may refuse a quantity above `number`, so those down to live_number come first.
     std::uint64_t unused = result;
     while (unused > live_number && is_issued(unused)) unused -= step;
-    if (unused <= live_number || !guesses.is_replica_fresh)
-      unused = std::max(result, number) + step;
+    if (unused <= live_number) unused = std::max(result, number) + step;
     while (is_issued(unused)) unused += step;
     if (!byte_offset || unused <= UINT8_MAX) result = unused;
   }
@@ -136,6 +142,8 @@ void Translator::add_replies(const Scope& scope, ByteView live_reply, ByteView r
     trial.reset();
   }
   for (const ValuePair& value : find_chosen_values(live_reply, replica_reply)) {
+    // A translated length prefix would cost the replica the framing of the connection.
+    if (value.may_be_length) continue;
     index_.add_value(scope, live_reply, replica_reply, value, reply_count_);
     record_issued_number(value.live.slice(live_reply), value.replica.slice(replica_reply));
   }
@@ -150,7 +158,8 @@ std::optional<Bytes> Translator::translate_request(const Scope& scope, ByteView 
   std::vector<Trial> trials;
   std::vector<ValueMatch> matches = index_.find_matches(scope, request);
   std::erase_if(matches, [&](const ValueMatch& match) {
-    return is_misaligned_word(request, match) || is_part_of_number(request, match);
+    return is_misaligned_word(request, match) || is_part_of_number(request, match) ||
+           is_protocol_text(request, match);
   });
   for (ValueMatch& match : matches) {
     const GuessSet guess = get_guess(request, match);
@@ -167,9 +176,6 @@ std::optional<Bytes> Translator::translate_request(const Scope& scope, ByteView 
       const NumberPair numbers =
           parse_numbers(live_value, match.replica_value).value_or(NumberPair());
       if (numbers.get_alignment() > 1) guesses->aligned |= guess;
-      if (numbers.replica > numbers.live &&
-          (is_issued(numbers.replica - 1) || is_issued(numbers.replica - numbers.get_alignment())))
-        guesses->adjacent |= guess;
     }
     if ((guess & guesses->shifted) != 0)
       match.replica_value = shift_value(live_value, match.replica_value, *guesses);

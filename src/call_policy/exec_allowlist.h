@@ -22,7 +22,7 @@ class ExecAllowlist {
   static constexpr std::size_t kMaxExactCallCount = 16;
   static constexpr std::size_t kMaxTotalBytes = std::size_t{4} << 20;
 
-  // `verdict` is not ExecVerdict::Refuse.
+  // `verdict` is ExecVerdict::AllowCall or AllowVariants.
   void add_call(const ExecCall& call, CallRisk risk, ExecVerdict verdict);
   [[nodiscard]] bool has_call(const ExecCall& call, CallRisk risk) const;
   // Whether `call` has the first command of a cleared script and more programs, as an injection

@@ -6,6 +6,7 @@
 
 #include "call_policy/shell_lexer.h"
 #include "common/bytes.h"
+#include "common/effect.h"
 
 // The types of the critical-call check, which answers one question for each program that a service
 // starts: did a client's bytes choose it? ExecGate asks, and ExecReviewer answers by replay.
@@ -14,9 +15,19 @@ namespace tocsin {
 struct ExecCall {
   std::string path;
   std::vector<std::string> arguments;
+  // For an effect type, `path` is the effect's subject, and the only argument is its detail.
+  ViolationType type = ViolationType::FunctionArgument;
 
   bool operator==(const ExecCall&) const = default;
 };
+
+[[nodiscard]] inline ExecCall to_call(const Effect& effect) {
+  return {effect.subject, {effect.detail}, effect.type};
+}
+
+[[nodiscard]] inline Effect to_effect(const ExecCall& call) {
+  return {call.type, call.path, call.arguments.empty() ? Bytes() : call.arguments.front()};
+}
 
 inline constexpr std::size_t kMaxProfileProgramCount = 32;
 inline constexpr std::size_t kMaxProfileNameBytes = 255;
@@ -44,6 +55,7 @@ enum class CallRisk : std::uint8_t {
   Low,       // No proven bug can produce it.
   Familiar,  // A proven bug can, but so can the service by itself, as it did before the alert.
   High,      // A proven bug can produce it. It is refused unless a replay clears it.
+  Suspect,   // A variant of a proven bug may produce it. It is refused if its review is late.
 };
 
 struct ExecQuery {
@@ -66,6 +78,7 @@ enum class ExecVerdict : std::uint8_t {
   Refuse,
   AllowCall,      // The service makes exactly this call by design.
   AllowVariants,  // It also varies the arguments by design.
+  Pending,        // The review continues, and another decision follows.
 };
 
 struct ExecDecision {

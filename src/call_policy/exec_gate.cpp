@@ -4,6 +4,7 @@
 #include <span>
 
 #include "call_policy/call_policy.h"
+#include "common/hash.h"
 
 namespace tocsin {
 namespace {
@@ -18,6 +19,7 @@ void ExecGate::clear_allowlist() {
 }
 
 bool ExecGate::is_allowed(const ExecCall& call, CallRisk risk) const {
+  if (is_effect_type(call.type)) return false;
   if (allowlist_.has_call(call, risk)) return true;
   const std::vector<SourceText> names = find_program_names(call.path, call.arguments);
   const auto is_listed = [this](const SourceText& name) {
@@ -36,12 +38,15 @@ ExecAction ExecGate::admit_call(int task_id, const ExecCall& call, CallRisk risk
   remove_task(task_id);
   if (is_decided) return decided_action;
   if (is_allowed(call, risk)) return ExecAction::Run;
-  const ExecAction action = risk == CallRisk::High ? ExecAction::Fail : ExecAction::Run;
+  const ExecAction action =
+      risk == CallRisk::High || risk == CallRisk::Suspect ? ExecAction::Fail : ExecAction::Run;
   const std::size_t paused_count = std::ranges::count(paused_calls_, risk, &PausedCall::risk);
   if (paused_count == kMaxPausedCallCount) return action;
   const Duration timeout = action == ExecAction::Fail ? kFailTimeout : kRunTimeout;
+  const std::uint64_t signature_hash =
+      is_effect_type(call.type) ? hash_bytes(call.path) : hash_exec_signature(call);
   paused_calls_.push_back(
-      {task_id, call, risk, hash_exec_signature(call), current_time + timeout, action});
+      {task_id, call, risk, signature_hash, current_time, current_time + timeout, action});
   send_queries(current_time);
   return ExecAction::Pause;
 }
@@ -59,9 +64,29 @@ void ExecGate::send_queries(TimePoint current_time) {
     }
     if (has_same_programs || open_count == kMaxOpenQueryCount) continue;
     if (open_queries_.size() == kMaxRetainedQueryCount) open_queries_.pop_front();
-    open_queries_.push_back(
-        {{next_query_id_++, paused.call, paused.risk}, paused.signature_hash, paused.release_time});
+    open_queries_.push_back({{next_query_id_++, paused.call, paused.risk},
+                             paused.signature_hash,
+                             paused.pause_time,
+                             paused.release_time});
     send_query_(open_queries_.back().query);
+  }
+}
+
+// The other calls of the query's risk wait for its answer, or for its slot. A familiar execve waits
+// too, because a proven bug can produce it.
+void ExecGate::extend_deadlines(OpenQuery& open, TimePoint current_time) {
+  const CallRisk risk = open.query.risk;
+  const auto can_wait = [&](const ExecCall& call) {
+    return risk == CallRisk::Familiar ? !is_effect_type(call.type) : risk != CallRisk::Low;
+  };
+  if (!can_wait(open.query.call)) return;
+  const auto get_deadline = [&](TimePoint pause_time) {
+    return std::min(current_time + kFailTimeout, pause_time + kMaxPauseDuration);
+  };
+  open.deadline = get_deadline(open.pause_time);
+  for (PausedCall& paused : paused_calls_) {
+    if (paused.state == PausedCall::State::Waiting && paused.risk == risk && can_wait(paused.call))
+      paused.release_time = get_deadline(paused.pause_time);
   }
 }
 
@@ -69,14 +94,18 @@ void ExecGate::apply_decision(const ExecDecision& decision, TimePoint current_ti
   const auto open = std::ranges::find(open_queries_, decision.query_id,
                                       [](const OpenQuery& entry) { return entry.query.query_id; });
   if (open == open_queries_.end()) return send_queries(current_time);
+  if (decision.verdict == ExecVerdict::Pending) return extend_deadlines(*open, current_time);
   const ExecQuery query = std::move(open->query);
   open_queries_.erase(open);
   const bool is_refused = decision.verdict == ExecVerdict::Refuse;
-  if (!is_refused) allowlist_.add_call(query.call, query.risk, decision.verdict);
+  const bool is_effect = is_effect_type(query.call.type);
+  if (!is_refused && is_effect) clear_effect(to_effect(query.call));
+  if (!is_refused && !is_effect) allowlist_.add_call(query.call, query.risk, decision.verdict);
   for (PausedCall& paused : paused_calls_) {
     if (paused.state != PausedCall::State::Waiting) continue;
-    if (is_refused ? paused.call != query.call || paused.risk != query.risk
-                   : !allowlist_.has_call(paused.call, paused.risk)) {
+    if (is_refused || is_effect_type(paused.call.type)
+            ? paused.call != query.call || paused.risk != query.risk
+            : !allowlist_.has_call(paused.call, paused.risk)) {
       continue;
     }
     paused.state = PausedCall::State::Decided;
@@ -103,6 +132,12 @@ TimePoint ExecGate::get_next_release_time() const {
       release_time = std::min(release_time, paused.release_time);
   }
   return release_time;
+}
+
+void ExecGate::remove_effect(int task_id) {
+  paused_calls_.remove_if([&](const PausedCall& paused) {
+    return paused.task_id == task_id && is_effect_type(paused.call.type);
+  });
 }
 
 void ExecGate::remove_task(int task_id) {

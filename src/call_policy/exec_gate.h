@@ -25,6 +25,9 @@ class ExecGate {
   // A late review only delays a call that runs without one, but is the only chance for the others.
   static constexpr Duration kRunTimeout = std::chrono::seconds(2);
   static constexpr Duration kFailTimeout = std::chrono::seconds(10);
+  // ExecVerdict::Pending restarts kFailTimeout until a call has been paused for this long. So a
+  // slow host delays a harmless call, and only an absent agent fails it.
+  static constexpr Duration kMaxPauseDuration = std::chrono::minutes(2);
 
   // Query IDs count up from first_query_id, which must differ between runs of the service.
   ExecGate(std::uint64_t first_query_id, std::function<void(const ExecQuery&)> send_query)
@@ -42,11 +45,15 @@ class ExecGate {
   // then submits its call again.
   [[nodiscard]] ExecAction admit_call(int task_id, const ExecCall& call, CallRisk risk,
                                       TimePoint current_time);
+  // For an effect type. Its live check, and not the allowlist, remembers what a review has cleared.
+  std::function<void(const Effect&)> clear_effect;
   void apply_decision(const ExecDecision& decision, TimePoint current_time);
   [[nodiscard]] std::optional<int> take_released_task(TimePoint current_time);
   // When take_released_task next has a result. TimePoint::max() if no call is paused.
   [[nodiscard]] TimePoint get_next_release_time() const;
   void remove_task(int task_id);
+  // For a task whose call needs no admission, because its live check has let it run.
+  void remove_effect(int task_id);
 
  private:
   struct PausedCall {
@@ -54,6 +61,7 @@ class ExecGate {
     ExecCall call;
     CallRisk risk = CallRisk::High;
     std::uint64_t signature_hash = 0;
+    TimePoint pause_time;
     TimePoint release_time;
     ExecAction action = ExecAction::Fail;  // Unless a decision changes it, that of its risk.
     enum class State : std::uint8_t { Waiting, Decided, Released } state = State::Waiting;
@@ -62,11 +70,13 @@ class ExecGate {
   struct OpenQuery {
     ExecQuery query;
     std::uint64_t signature_hash = 0;
-    TimePoint deadline;  // Later calls do not wait for it from then on, but its answer counts.
+    TimePoint pause_time;  // Of the call.
+    TimePoint deadline;    // Later calls do not wait for it from then on, but its answer counts.
   };
 
   [[nodiscard]] bool is_allowed(const ExecCall& call, CallRisk risk) const;
   void send_queries(TimePoint current_time);
+  void extend_deadlines(OpenQuery& open, TimePoint current_time);
 
   std::uint64_t next_query_id_;
   std::function<void(const ExecQuery&)> send_query_;

@@ -6,6 +6,7 @@
 #include "agent/control_client.h"
 #include "agent/control_requests.h"
 #include "cli/candidate_build.h"
+#include "config/applied_policy.h"
 #include "platform/clock.h"
 #include "platform/local_socket.h"
 
@@ -35,20 +36,16 @@ Result<Json> query_agent(const AgentCommandOptions& options, Json request, Durat
   return send_control_request(socket_path, request, timeout);
 }
 
-Result<Json> query_sandbox(const AgentCommandOptions& options,
+Result<Json> run_candidate(const Config& config, const ServiceConfig& service,
+                           const Json& running_build,
                            const std::vector<std::string>& candidate_command, const Json& request) {
-  TOCSIN_ASSIGN_OR_RETURN(config, load_config(options.config_path));
-  TOCSIN_ASSIGN_OR_RETURN(service, get_service_config(config, options.service));
-  Json running_build;
-  TOCSIN_ASSIGN_OR_RETURN(is_agent_running, has_local_listener(config.control_socket));
-  if (is_agent_running) {
-    running_build = wait_for_running_build(options).value_or(Json());
-    if (candidate_command.empty()) return query_agent(options, request, kSandboxRequestTimeout);
-  }
   TOCSIN_ASSIGN_OR_RETURN(spec,
                           make_candidate_spec(config, service, running_build, candidate_command));
   asio::io_context io_context;
-  WorkerPool pool(io_context, make_pool_options(service, std::move(spec)));
+  WorkerPoolOptions pool_options = make_pool_options(service, std::move(spec));
+  pool_options.retries_start =
+      false;  // A user is waiting, and each attempt can take startup_timeout.
+  WorkerPool pool(io_context, std::move(pool_options));
   Result<Json> reply = make_error("the sandbox job did not finish");
   Json local_request = request;
   if (running_build.contains("samples")) local_request["samples"] = running_build["samples"];
@@ -58,6 +55,19 @@ Result<Json> query_sandbox(const AgentCommandOptions& options,
   }));
   io_context.run();
   return reply;
+}
+
+Result<Json> query_sandbox(const AgentCommandOptions& options,
+                           const std::vector<std::string>& candidate_command, const Json& request) {
+  TOCSIN_ASSIGN_OR_RETURN(config, load_config_with_policy(options.config_path));
+  TOCSIN_ASSIGN_OR_RETURN(service, get_service_config(config, options.service));
+  Json running_build;
+  TOCSIN_ASSIGN_OR_RETURN(is_agent_running, has_local_listener(config.control_socket));
+  if (is_agent_running) {
+    running_build = wait_for_running_build(options).value_or(Json());
+    if (candidate_command.empty()) return query_agent(options, request, kSandboxRequestTimeout);
+  }
+  return run_candidate(config, service, running_build, candidate_command, request);
 }
 
 Result<> print_report(const AgentCommandOptions& options, const Result<Json>& report,

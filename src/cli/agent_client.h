@@ -10,6 +10,9 @@
 // What the commands that query a running agent share.
 namespace tocsin {
 
+struct Config;
+struct ServiceConfig;
+
 using ReportPrinter = std::function<void(const nlohmann::json& report)>;
 
 struct AgentCommandOptions {
@@ -37,6 +40,12 @@ inline constexpr Duration kSandboxRequestTimeout = std::chrono::minutes(3);
 [[nodiscard]] Result<nlohmann::json> query_agent(const AgentCommandOptions& options,
                                                  nlohmann::json request,
                                                  Duration timeout = kQueryTimeout);
+
+// Runs an "alert_verify" or "service_test" request in a sandbox of this process. The parameters are
+// those of make_candidate_spec.
+[[nodiscard]] Result<nlohmann::json> run_candidate(
+    const Config& config, const ServiceConfig& service, const nlohmann::json& running_build,
+    const std::vector<std::string>& candidate_command, const nlohmann::json& request);
 
 // Runs an "alert_verify" or "service_test" request on the build that is running. If the agent is
 // not running, or candidate_command is given, it starts its own sandbox. A candidate that is only a

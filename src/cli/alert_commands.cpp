@@ -16,6 +16,8 @@ struct AlertOptions : AgentCommandOptions {
   std::string output_path;
   std::string format;
   std::vector<std::string> candidate_command;
+  std::string protocol;
+  std::uint16_t port = 0;
 };
 
 struct LoadedAlert {
@@ -134,10 +136,46 @@ Result<> submit_alert(const AlertOptions& options) {
   return print_verdict(options, query_agent(options, request, kSandboxRequestTimeout));
 }
 
+// Describes the candidate as the only service of a host that belongs to no fleet.
+Result<Config> make_standalone_config(const AlertOptions& options,
+                                      const std::string& service_name) {
+  const auto has_placeholder = [](const auto& word) { return word.find("{port}") != word.npos; };
+  if (options.port == 0 && std::ranges::none_of(options.candidate_command, has_placeholder)) {
+    return make_error(
+        "without a configuration, give the program's whole command after --, and either {{port}} "
+        "among its arguments or --port");
+  }
+  const std::string backend = fmt::format("backend = '127.0.0.1:{}'\n", options.port);
+  const std::string text = fmt::format(
+      "operator_key = '{}'\nkey_file = 'key'\nroster_file = 'roster'\ndata_directory = 'data'\n"
+      "[[service]]\nname = '{}'\nprotocol = '{}'\nlisten = '127.0.0.2:1'\ncommand = {}\n{}",
+      std::string(2 * sizeof(PublicKey), '0'), service_name,
+      options.protocol.empty() ? "tcp" : options.protocol,
+      Json(options.candidate_command).dump(-1, ' ', false, Json::error_handler_t::replace),
+      options.port == 0 ? "" : backend);
+  TOCSIN_ASSIGN_OR_RETURN(config, parse_config(text, get_default_config_path()));
+  SupervisorSettings& settings = config.services.front().supervisor;
+  settings.working_directory = std::filesystem::current_path().string();
+  // The usual mistake is a wrong port, and a worker tries up to three starts before it reports
+  // that.
+  settings.replica.limits.startup_timeout = std::chrono::seconds(15);
+  return config;
+}
+
 Result<> verify_alert(const AlertOptions& options) {
   TOCSIN_ASSIGN_OR_RETURN(loaded, load_alert(options));
   const Json request{{"command", "alert_verify"},
                      {"encoded_alert", encode_hex(encode_alert(loaded.alert))}};
+  bool is_standalone = options.port != 0 || !options.protocol.empty();
+  if (!is_standalone && options.config_path == get_default_config_path()) {
+    TOCSIN_ASSIGN_OR_RETURN(is_enrolled, has_operator_key(options.config_path));
+    is_standalone = !is_enrolled;
+  }
+  if (is_standalone) {
+    TOCSIN_ASSIGN_OR_RETURN(config, make_standalone_config(options, loaded.alert.service));
+    return print_verdict(options, run_candidate(config, config.services.front(), Json(),
+                                                options.candidate_command, request));
+  }
   return print_verdict(
       options, query_sandbox({.config_path = options.config_path, .service = loaded.alert.service},
                              options.candidate_command, request));
@@ -175,6 +213,15 @@ void add_alert_commands(CLI::App& program) {
   verify.parser.add_option(
       "command,--binary", verify.options.candidate_command,
       "A candidate program or library, or after -- a whole command; default: the running build");
+  verify.parser
+      .add_option("--port", verify.options.port,
+                  "Use no configuration; the command listens on this port")
+      ->check(CLI::Range(1, UINT16_MAX))
+      ->excludes("--config");
+  verify.parser
+      .add_option("--protocol", verify.options.protocol, "Use no configuration; default: tcp")
+      ->check(CLI::IsMember({"tcp", "udp"}))
+      ->excludes("--config");
   for (const auto& command : {submit, verify})
     command.parser.footer(
         "Exit status: 0 verified, 3 refuted, 4 unverifiable, 1 inconclusive or error.");

@@ -22,6 +22,7 @@ void add_alert_commands(CLI::App& program);
 void add_filter_commands(CLI::App& program);
 void add_service_commands(CLI::App& program);
 void add_fleet_commands(CLI::App& program);
+void add_fleet_test_command(CLI::App& group);
 void add_directive_commands(CLI::App& group);
 void add_gate_commands(CLI::App& program);
 void add_key_commands(CLI::App& program);
@@ -32,7 +33,6 @@ void add_report_command(CLI::App& program);
 // The commands that only this operating system has. On Linux those are the next two.
 void add_system_commands(CLI::App& program);
 void add_adopt_command(CLI::App& service_group);
-void add_exec_command(CLI::App& program);
 
 // Lists, for --help, the commands that are separate executables beside this one.
 void add_sibling_commands(CLI::App& program);

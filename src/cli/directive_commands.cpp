@@ -81,7 +81,7 @@ Result<> issue_directive(const DirectiveOptions& options) {
   directive.site = normalise_text(directive.site);
   directive.querier = normalise_text(directive.querier);
   for (std::string& prefix : directive.filter_id_prefixes) prefix = fold_text(prefix);
-  TOCSIN_ASSIGN_OR_RETURN(operator_key, PrivateKey::load(options.key_path));
+  TOCSIN_ASSIGN_OR_RETURN(operator_key, PrivateKey::load_with_passphrase(options.key_path));
   TOCSIN_ASSIGN_OR_RETURN(encoding, sign_directive(directive, operator_key));
   if (options.file_path.empty()) return submit_directive(options, encoding);
   TOCSIN_RETURN_IF_ERROR(check_output_path(options.file_path, {options.key_path}));

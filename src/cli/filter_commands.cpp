@@ -21,6 +21,7 @@ void print_filter(const nlohmann::json& filter) {
                         {"Type", "type"},
                         {"Code location", "site"},
                         {"State", "state"},
+                        {"Contained because", "substitute"},
                         {"Disabled until", "disabled_until_unix_ms"},
                         {"Reason", "disabled_reason"},
                         {"Saved", "saved"},

@@ -63,6 +63,13 @@ Result<> show_fleet_status(const FleetOptions& options) {
         if (options.lists_hosts)
           print_list(options, fleet.at("hosts"),
                      {{"HOST", "host"}, {"SITE", "site"}, {"STATES", "states"}});
+        print_list(options, fleet.value("policies", nlohmann::json::array()),
+                   {{"POLICY IN FORCE", "version"},
+                    {"NEWEST", "newest_version"},
+                    {"HOSTS", "host_count"},
+                    {"SUCH AS", "example_host"},
+                    {"ADOPTED NOWHERE", "absent_services"},
+                    {"REFUSED BECAUSE", "error"}});
         print_list(options, fleet.at("builds"),
                    {{"BUILD", "build"},
                     {"SERVICE", "service"},
@@ -101,6 +108,7 @@ void add_fleet_commands(CLI::App& program) {
   parser.add_option("--timeout", options.timeout, "Limit on the whole query")
       ->capture_default_str();
   parser.add_flag("--hosts", options.lists_hosts, "Also print one line for each host");
+  add_fleet_test_command(group);
   add_directive_commands(group);
 }
 

@@ -2,6 +2,7 @@
 
 #include "cli/command_groups.h"
 #include "config/config.h"
+#include "platform/private_files.h"
 #include "roster/keys.h"
 
 namespace tocsin {
@@ -10,6 +11,7 @@ namespace {
 struct KeyOptions {
   std::string key_path;
   std::string config_path;
+  bool is_encrypted = false;
   bool is_json = false;
 };
 
@@ -28,11 +30,24 @@ Result<> print_public_key(const KeyOptions& options, Result<PrivateKey> (*load_k
   return {};
 }
 
-Result<> generate_key(const KeyOptions& options) {
-  return print_public_key(options, PrivateKey::load_or_generate);
+Result<PrivateKey> generate_encrypted_key(const Path& path) {
+  if (std::error_code error; exists(path, error))
+    return make_error("{} already exists; `openssl pkey -aes256` encrypts it", path.string());
+  TOCSIN_ASSIGN_OR_RETURN(key, PrivateKey::generate());
+  TOCSIN_ASSIGN_OR_RETURN(pem, key.encode_encrypted_pem());
+  TOCSIN_RETURN_IF_ERROR(create_private_file(path, pem));
+  if (read_file(path).value_or("") == pem) return key;
+  return make_error("another process has created {}", path.string());
 }
 
-Result<> show_key(const KeyOptions& options) { return print_public_key(options, PrivateKey::load); }
+Result<> generate_key(const KeyOptions& options) {
+  return print_public_key(
+      options, options.is_encrypted ? generate_encrypted_key : PrivateKey::load_or_generate);
+}
+
+Result<> show_key(const KeyOptions& options) {
+  return print_public_key(options, PrivateKey::load_with_passphrase);
+}
 
 void add_key_options(const Command<KeyOptions>& command) {
   CLI::Option* file_option =
@@ -46,9 +61,14 @@ void add_key_options(const Command<KeyOptions>& command) {
 
 void add_key_commands(CLI::App& program) {
   CLI::App& group = add_command_group(program, "key", "Manage host and operator keys");
-  add_key_options(add_command(group, "generate",
-                              "Create a private key unless it exists, and print its public key",
-                              generate_key));
+  const auto generate =
+      add_command(group, "generate",
+                  "Create a private key unless it exists, and print its public key", generate_key);
+  add_key_options(generate);
+  generate.parser
+      .add_flag("--encrypt", generate.options.is_encrypted,
+                "An operator's key: ask for a passphrase")
+      ->needs("FILE");
   add_key_options(add_command(group, "show", "Print the public key of a private key", show_key));
 }
 

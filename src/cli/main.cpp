@@ -1,4 +1,5 @@
 #include "cli/command_groups.h"
+#include "cli/enrolment_commands.h"
 #include "cli/program.h"
 
 namespace tocsin {
@@ -16,6 +17,10 @@ void add_commands(CLI::App& program) {
   add_gate_commands(program);
   add_report_command(program);
   add_key_commands(program);
+  add_join_command(program);
+  add_token_commands(program);
+  add_issuer_commands(program);
+  add_policy_commands(program);
   add_roster_commands(program);
   add_config_commands(program);
   add_system_commands(program);

@@ -17,7 +17,8 @@ struct MetricsOptions {
 
 StatusSource make_status_source(const Config& config) {
   return [socket_path = config.control_socket] {
-    return send_control_request(socket_path, {{"command", "status"}}, kStatusTimeout);
+    return send_control_request(socket_path, {{"command", "status"}, {"lists_listeners", true}},
+                                kStatusTimeout);
   };
 }
 

@@ -1,11 +1,12 @@
 #include <iostream>
 
+#include "agent/fleet_queries.h"
 #include "agent/fleet_summary.h"
 #include "cli/agent_client.h"
 #include "cli/command_groups.h"
 #include "cli/file_arguments.h"
 #include "common/json.h"
-#include "config/host_identity.h"
+#include "config/config.h"
 #include "report/html_report.h"
 #include "report/incident.h"
 
@@ -52,25 +53,19 @@ Result<std::set<Path>> list_input_files(const std::vector<std::string>& input_pa
   return files;
 }
 
-// Asks a few thousand hosts at a time, which bounds each reply of the agent.
-Result<> add_fleet_events(const ReportOptions& options, HostIndex host_count,
-                          report::EventIndex& index) {
-  constexpr HostIndex kBatchHostCount = 2000;
+// Returns the hosts of the agent's roster.
+Result<std::vector<RosterHost>> add_fleet_events(const ReportOptions& options,
+                                                 report::EventIndex& index) {
   TOCSIN_ASSIGN_OR_RETURN(timeout, parse_duration(options.timeout));
-  const HostIndex batch_count = (host_count + kBatchHostCount - 1) / kBatchHostCount;
-  for (HostIndex batch_index = 0; batch_index < batch_count; ++batch_index) {
-    const Json request{{"command", "fleet_status"},
-                       {"raw", true},
-                       {"timeout", options.timeout},
-                       {"batch_index", batch_index},
-                       {"batch_count", batch_count}};
-    TOCSIN_ASSIGN_OR_RETURN(reports, query_agent(options, request, timeout + kQueryTimeout));
-    for (const auto& entry : reports.items()) {
-      TOCSIN_ASSIGN_OR_RETURN(encoding, decode_hex(entry.value().get<std::string>()));
-      TOCSIN_RETURN_IF_ERROR(index.add_log(convert_report_to_events(entry.key(), encoding)));
-    }
+  TOCSIN_ASSIGN_OR_RETURN(config, load_config(options.config_path));
+  TOCSIN_ASSIGN_OR_RETURN(
+      answers, fetch_fleet_answers(config.control_socket, overlay::ReportDetail::Full, timeout));
+  for (const overlay::HostReport& answer : answers.reports) {
+    if (answer.state != overlay::HostReport::State::Answered) continue;
+    TOCSIN_RETURN_IF_ERROR(
+        index.add_log(convert_report_to_events(answers.hosts[answer.host].name, answer.report)));
   }
-  return {};
+  return std::move(answers.hosts);
 }
 
 // The default is the newest alert that this host has proved, so that no peer chooses the subject.
@@ -104,9 +99,8 @@ Result<report::Incident> load_incident(const ReportOptions& options) {
     hosts = roster->list_hosts();
   }
   if (options.queries_fleet) {
-    TOCSIN_ASSIGN_OR_RETURN(roster, load_config(options.config_path).and_then(load_newest_roster));
-    TOCSIN_RETURN_IF_ERROR(add_fleet_events(options, roster->get_host_count(), index));
-    if (hosts.empty()) hosts = roster->list_hosts();
+    TOCSIN_ASSIGN_OR_RETURN(roster_hosts, add_fleet_events(options, index));
+    if (hosts.empty()) hosts = std::move(roster_hosts);
   }
   TOCSIN_ASSIGN_OR_RETURN(alert, select_alert(options));
   return report::describe_incident(std::move(index), hosts, alert);
@@ -150,7 +144,7 @@ void add_report_command(CLI::App& program) {
                     "Hosts' event logs, or directories of them; or the --json output of one drill");
   parser.add_flag("--fleet", options.queries_fleet,
                   "Ask the live hosts, through this host's agent");
-  parser.add_option("--timeout", options.timeout, "With --fleet: the limit for each 2,000 hosts")
+  parser.add_option("--timeout", options.timeout, "With --fleet: the limit on the whole query")
       ->capture_default_str();
   parser.add_option("-o,--output", options.output_path,
                     "An HTML file, or a .svg file for the plot");

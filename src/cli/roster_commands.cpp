@@ -2,6 +2,7 @@
 
 #include "agent/control_client.h"
 #include "cli/command_groups.h"
+#include "cli/enrolment_commands.h"
 #include "cli/file_arguments.h"
 #include "config/host_identity.h"
 #include "platform/local_socket.h"
@@ -68,7 +69,7 @@ Result<> build_roster(const RosterOptions& options) {
 
 Result<> sign_roster_file(const RosterOptions& options) {
   TOCSIN_ASSIGN_OR_RETURN(roster, parse_file(options.input_path, parse_unsigned_roster));
-  TOCSIN_ASSIGN_OR_RETURN(operator_key, PrivateKey::load(options.key_path));
+  TOCSIN_ASSIGN_OR_RETURN(operator_key, PrivateKey::load_with_passphrase(options.key_path));
   const Result<Bytes> encoding = sign_roster(roster.version, roster.hosts, operator_key);
   if (!encoding) return make_error("{}: {}", options.input_path, encoding.error().message);
   TOCSIN_RETURN_IF_ERROR(write_output(options, *encoding));
@@ -91,8 +92,8 @@ std::shared_ptr<const Roster> load_former_roster(const Config& config) {
 Result<> install_roster(const Config& config, const Roster& roster,
                         std::size_t allowed_removal_count) {
   TOCSIN_ASSIGN_OR_RETURN(host_key, PrivateKey::load(config.key_file));
-  const auto current = load_newest_roster(config);
-  if (current && (*current)->get_encoding() != roster.get_encoding()) {
+  const auto current = load_current_roster(config);
+  if (current && (*current)->get_digest() != roster.get_digest()) {
     TOCSIN_RETURN_IF_ERROR(check_roster_version((*current)->get_version(), roster.get_version()));
     TOCSIN_RETURN_IF_ERROR(
         check_roster_removals(**current, roster.list_hosts(), allowed_removal_count));
@@ -111,7 +112,25 @@ Result<> install_roster(const Config& config, const Roster& roster,
     return make_error("this host's {}; apply the roster on a host that it lists",
                       index.error().message);
   }
-  return current ? save_roster_update(config, roster) : save_first_roster(config, roster);
+  if (!current) return save_first_roster(config, roster);
+  if (roster.get_revision() > 1 && (*current)->is_newer_than(roster)) {
+    return make_error("roster revision={} is older than this host's revision={}",
+                      roster.get_revision(), (*current)->get_revision());
+  }
+  if ((*current)->get_revision() > 0 && roster.get_revision() == 0 &&
+      roster.get_version() > (*current)->get_version()) {
+    fmt::print(stderr, "tocsin: this roster has no issuer, so no further host can join\n");
+  }
+  return save_newer_roster(config, roster);
+}
+
+Result<> export_roster(const RosterOptions& options) {
+  TOCSIN_ASSIGN_OR_RETURN(roster, load_config(options.config_path).and_then(load_current_roster));
+  TOCSIN_RETURN_IF_ERROR(check_output_path(options.output_path, {options.config_path}));
+  TOCSIN_RETURN_IF_ERROR(write_output(options, roster->encode_file()));
+  print_result(options, roster->get_version(), roster->get_host_count(),
+               "written to " + options.output_path);
+  return {};
 }
 
 Result<> apply_roster(const RosterOptions& options) {
@@ -139,16 +158,22 @@ Result<> apply_roster(const RosterOptions& options) {
 Result<> show_roster(const RosterOptions& options) {
   TOCSIN_ASSIGN_OR_RETURN(roster,
                           options.input_path.empty()
-                              ? load_config(options.config_path).and_then(load_newest_roster)
+                              ? load_config(options.config_path).and_then(load_current_roster)
                               : parse_file(options.input_path, decode_untrusted_roster));
   TOCSIN_ASSIGN_OR_RETURN(signer, read_roster_signer(roster->get_encoding()));
+  std::vector<std::string> new_names;
+  for (const RosterHost& host : roster->list_hosts()) {
+    if (host.is_on_probation) new_names.push_back(host.name);
+  }
   if (options.is_json) {
     nlohmann::json document = encode_unsigned_roster({roster->get_version(), roster->list_hosts()});
     document["operator_key"] = signer.to_string();
+    if (roster->get_revision() > 0) document["hosts_on_probation"] = new_names;
     print_json(document);
   } else {
     print_result(options, roster->get_version(), roster->get_host_count(),
                  "signed by " + signer.to_string());
+    for (const std::string& name : new_names) fmt::print("# On probation: {}\n", name);
     fmt::print("{}", format_inventory(roster->list_hosts()));
   }
   return {};
@@ -210,7 +235,21 @@ void add_show_command(CLI::App& group) {
   add_json_flag(parser, options.is_json);
 }
 
+void add_export_command(CLI::App& group) {
+  auto [parser, options] = add_command(
+      group, "export", "Write this host's roster, with the issuer's changes", export_roster);
+  parser.add_option("-o,--output", options.output_path, "Output file")->default_val("fleet.roster");
+  add_config_option(parser, options.config_path);
+  add_json_flag(parser, options.is_json);
+}
+
 }  // namespace
+
+// An agent saves an issuer's changes with a delay.
+Result<std::shared_ptr<const Roster>> load_current_roster(const Config& config) {
+  std::ignore = send_control_request(config.control_socket, {{"command", "roster_save"}});
+  return load_newest_roster(config);
+}
 
 void add_roster_commands(CLI::App& program) {
   CLI::App& group = add_command_group(program, "roster",
@@ -219,6 +258,7 @@ void add_roster_commands(CLI::App& program) {
   add_sign_command(group);
   add_apply_command(group);
   add_show_command(group);
+  add_export_command(group);
 }
 
 }  // namespace tocsin

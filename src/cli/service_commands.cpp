@@ -1,6 +1,5 @@
 #include "cli/agent_client.h"
 #include "cli/command_groups.h"
-#include "cli/service_unit.h"
 #include "cli/text_output.h"
 
 namespace tocsin {
@@ -57,27 +56,20 @@ Result<> test_service(const ServiceOptions& options) {
                           {"Trace (ms)", "trace_ms"},
                           {"Traced instructions", "instruction_count"},
                           {"Passed", "passed"}});
+    if (result.value("result", "") == "passed_until_login") {
+      fmt::print(
+          "Replicas follow sessions only up to the client's login: {}.\nAn exploit behind it is "
+          "unverifiable unless replica.login names an account that replicas have.\n",
+          result.at("login_detail").get<std::string>());
+    }
   }));
   if (report->at("passed").get<bool>()) return {};
   return make_error("service={}: {}", options.service, report->at("error").get<std::string>());
 }
 
-// A unit has its own stop procedure, and its manager must know that it starts again.
-Result<nlohmann::json> request_restart(const ServiceOptions& options) {
-  TOCSIN_ASSIGN_OR_RETURN(status, query_agent(options, {{"command", "status"}}));
-  for (const nlohmann::json& service : status.at("services")) {
-    const nlohmann::json process_id = service.value("pid", nlohmann::json());
-    if (options.is_forced || service.at("name") != options.service || !process_id.is_number() ||
-        service.value("data_path", "") == "kernel")
-      continue;
-    TOCSIN_ASSIGN_OR_RETURN(is_restarted, restart_service_unit(process_id.get<int>()));
-    if (is_restarted) return nlohmann::json{{"service", options.service}};
-  }
-  return query_agent(options, {{"command", "service_restart"}, {"force", options.is_forced}});
-}
-
 Result<> restart_service(const ServiceOptions& options) {
-  return print_report(options, request_restart(options), [](const nlohmann::json& result) {
+  const nlohmann::json request{{"command", "service_restart"}, {"force", options.is_forced}};
+  return print_report(options, query_agent(options, request), [](const nlohmann::json& result) {
     print_fields(result, {{"Restarting", "service"}});
   });
 }

@@ -20,9 +20,22 @@ void print_status(const nlohmann::json& status) {
                         {"Lease", "lease/state"},
                         {"Peers", "peer_count"},
                         {"Roster version", "roster_version"},
+                        {"Issuer", "enrolment/issuer"},
                         {"Saved filters", "filter_count"},
                         {"Unsaved filters", "unsaved_filter_count"},
                         {"Sandbox checks", "sandbox_check_count"}});
+  if (const auto policy = status.value("policy", nlohmann::json::object());
+      policy.value("newest_version", std::uint64_t{0}) > 0) {
+    print_fields(policy, {{"Policy in force", "version"},
+                          {"Newest policy", "newest_version"},
+                          {"  On this host", "state"}});
+    for (const auto& unit : policy.at("absent_units")) {
+      fmt::print("The policy's service {} is not adopted: {}\n", unit.value("service", ""),
+                 make_printable(unit.value("reason", "")));
+    }
+  }
+  if (const int count = status.value("unprotected_listener_count", 0); count > 0)
+    fmt::print("Ports without protection: {}; see `tocsin service discover`.\n", count);
   if (const auto directives = status.value("directives", nlohmann::json()); !directives.empty()) {
     fmt::print("\n");
     print_table(directives, {{"DIRECTIVE", "action"},
@@ -65,7 +78,9 @@ void print_status(const nlohmann::json& status) {
 }
 
 Result<> show_status(const AgentCommandOptions& options) {
-  return print_report(options, query_agent(options, {{"command", "status"}}), print_status);
+  return print_report(options,
+                      query_agent(options, {{"command", "status"}, {"lists_listeners", true}}),
+                      print_status);
 }
 
 Result<> set_gate_override(const GateOptions& options) {

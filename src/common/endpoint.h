@@ -28,6 +28,7 @@ struct BackendRoute {
   bool is_public = false;
   bool is_closed = false;     // The socket does not listen yet, or no longer.
   bool is_connected = false;  // A UDP socket that receives only from its peer.
+  bool uses_tls = false;      // Only on the kernel path.
 
   bool operator==(const BackendRoute&) const = default;
 };

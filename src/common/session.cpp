@@ -20,6 +20,14 @@ std::string_view to_string(ViolationType type) {
       return "function-argument";
     case ViolationType::BufferOverflow:
       return "buffer-overflow";
+    case ViolationType::FileWrite:
+      return "file-write";
+    case ViolationType::LibraryLoad:
+      return "library-load";
+    case ViolationType::ClassLoading:
+      return "class-loading";
+    case ViolationType::ScriptInjection:
+      return "script-injection";
   }
   return "unknown";
 }

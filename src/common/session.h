@@ -23,7 +23,21 @@ enum class ViolationType : std::uint8_t {
   CodeExecution = 2,
   FunctionArgument = 3,
   BufferOverflow = 4,
+  // The effect types; see effects/effect_class.h.
+  FileWrite = 5,
+  LibraryLoad = 6,
+  ClassLoading = 7,
+  ScriptInjection = 8,
 };
+
+[[nodiscard]] constexpr bool is_known_violation_type(std::uint32_t value) {
+  return value >= static_cast<std::uint32_t>(ViolationType::ExecutionControl) &&
+         value <= static_cast<std::uint32_t>(ViolationType::ScriptInjection);
+}
+
+[[nodiscard]] constexpr bool is_effect_type(ViolationType type) {
+  return type >= ViolationType::FileWrite;
+}
 
 // A range of session bytes. It starts inside one message and may continue into later ones.
 struct InputLocation {

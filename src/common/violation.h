@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "common/effect.h"
 #include "common/session.h"
 
 // What native runs show about a proven violation. Plain data, valid after the replica is gone.
@@ -82,6 +83,7 @@ struct Violation {
   // Absent for a function argument, for an overflow that the binary's own check reported, and if
   // the target or code was not written over anything that a watchpoint could observe.
   std::optional<SlotWrite> write;
+  std::optional<EffectProfile> effect{};  // Set for an effect type, which needs no other member.
 
   bool operator==(const Violation&) const = default;
 };

@@ -7,7 +7,6 @@
 #include "config/service_config.h"
 #include "overlay/types.h"
 #include "platform/descriptor_transfer.h"
-#include "supervisor/service_monitor.h"
 
 namespace tocsin {
 namespace {
@@ -16,9 +15,6 @@ using overlay::kMaxServiceCount;
 
 constexpr std::string_view kControlSocketName = "control.sock";
 constexpr std::size_t kMaxConfigBytes = std::size_t{1} << 20;
-constexpr std::size_t kMaxReportedErrorCount = 20;
-// toml++ limits the nesting of values, but recurses without a limit on the parts of dotted keys.
-constexpr std::ptrdiff_t kMaxDotCount = 20'000;
 
 void read_overlay_settings(TableReader& reader, overlay::Settings& settings) {
   reader.read_integer("neighbour_count", settings.neighbour_count, 2, 128);
@@ -67,14 +63,16 @@ void read_config(TableReader& reader, Config& config) {
   reader.read_parsed("roster_file", config.roster_file, parse_path);
   reader.read_parsed("operator_key", config.operator_key, PublicKey::parse);
   reader.read_parsed("listen", config.listen, parse_endpoint);
+  reader.read_boolean("dynamic_address", config.has_dynamic_address);
+  reader.read_boolean("follow_policy", config.follows_policy);
   reader.read_integer("dscp", config.dscp, 0, 63);
   config.control_socket = config.data_directory / kControlSocketName;
   reader.read_parsed("control_socket", config.control_socket, parse_path);
   reader.read_parsed("guard_socket", config.guard_socket, parse_path);
   if (config.guard_socket && !kCanPassDescriptorsByPath)
     reader.report_error("guard_socket", "this operating system has no detached guard");
-  config.supervisor_socket_directory = kDefaultSupervisorSocketDirectory;
-  reader.read_parsed("supervisor_socket_directory", config.supervisor_socket_directory, parse_path);
+  std::string unused_directory;  // Version 0.5.0 had it for `tocsin exec`.
+  reader.read_parsed("supervisor_socket_directory", unused_directory, parse_path);
   reader.read_parsed("loader_socket", config.loader_socket, parse_path);
   reader.read_table("overlay",
                     [&](TableReader& table) { read_overlay_settings(table, config.overlay); });
@@ -93,27 +91,6 @@ void read_config(TableReader& reader, Config& config) {
   });
 }
 
-std::string_view get_line(std::string_view text, std::size_t line_number) {
-  for (; line_number > 1 && text.find('\n') != std::string_view::npos; --line_number) {
-    text.remove_prefix(text.find('\n') + 1);
-  }
-  return text.substr(0, text.find_first_of("\r\n"));
-}
-
-Result<toml::table> parse_toml(std::string_view text, const Path& path) {
-  if (const auto dot_count = std::count(text.begin(), text.end(), '.'); dot_count > kMaxDotCount) {
-    return make_error("{}: dot_count={} exceeds max_dot_count={}, which bounds the nesting of keys",
-                      path.string(), dot_count, kMaxDotCount);
-  }
-  try {
-    return toml::parse(text);
-  } catch (const toml::parse_error& error) {
-    const std::size_t line_number = error.source().begin.line;
-    return make_error("{}:{}: invalid TOML in `{}`: {}", path.string(), line_number,
-                      escape_bytes(get_line(text, line_number)), escape_bytes(error.description()));
-  }
-}
-
 Result<Path> load_path_value(const Path& config_path, std::string_view key) {
   TOCSIN_ASSIGN_OR_RETURN(text, read_file(config_path, kMaxConfigBytes));
   TOCSIN_ASSIGN_OR_RETURN(table, parse_toml(text, config_path));
@@ -127,15 +104,9 @@ Result<Path> load_path_value(const Path& config_path, std::string_view key) {
 }  // namespace
 
 Result<Config> parse_config(std::string_view text, const Path& path) {
-  TOCSIN_ASSIGN_OR_RETURN(table, parse_toml(text, path));
   Config config{.path = path};
-  std::vector<std::string> errors;
-  TableReader::visit_table(table, path, "", errors,
-                           [&](TableReader& reader) { read_config(reader, config); });
-  if (!errors.empty()) {
-    errors.resize(std::min(errors.size(), kMaxReportedErrorCount));
-    return make_error("{}", fmt::join(errors, "\n"));
-  }
+  TOCSIN_RETURN_IF_ERROR(
+      read_toml(text, path, [&](TableReader& reader) { read_config(reader, config); }));
   return config;
 }
 
@@ -151,6 +122,13 @@ Result<Config> load_config(const Path& path) {
   TOCSIN_ASSIGN_OR_RETURN(config, parse_config(text, directory / path.filename()));
   config.requested_path = std::filesystem::absolute(path, error);
   return config;
+}
+
+Result<bool> has_operator_key(const Path& config_path) {
+  if (std::error_code error; !exists(config_path, error) && !error) return false;
+  TOCSIN_ASSIGN_OR_RETURN(text, read_file(config_path, kMaxConfigBytes));
+  TOCSIN_ASSIGN_OR_RETURN(table, parse_toml(text, config_path));
+  return !table["operator_key"].value_or(std::string_view()).empty();
 }
 
 Result<Path> load_key_path(const Path& config_path) {

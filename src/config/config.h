@@ -50,6 +50,9 @@ struct ServiceConfig {
   bool operator==(const ServiceConfig&) const = default;
 };
 
+// The ports below 1024 that a `command` on the kernel path must bind.
+[[nodiscard]] std::vector<std::uint16_t> list_privileged_ports(const ServiceConfig& service);
+
 // Invariants: every path is absolute, and service names and listeners are unique.
 struct Config {
   Path path;            // The configuration file.
@@ -59,10 +62,11 @@ struct Config {
   Path roster_file;
   PublicKey operator_key;
   std::optional<Endpoint> listen;  // For peers. HostIdentity::listen_endpoint applies the default.
+  bool has_dynamic_address = false;  // The issuer is told when the roster's address is lost.
+  bool follows_policy = true;
   std::uint8_t dscp = 40;  // Of packets to peers. This is CS5, the signalling class of RFC 4594.
   Path control_socket;
   std::optional<Path> guard_socket;  // Of a guard in its own unit. Without it the agent spawns one.
-  Path supervisor_socket_directory;
   Path loader_socket{kDefaultLoaderSocketPath};
   overlay::Settings overlay;
   Endpoint metrics_listen{"127.0.0.1", 17399};  // For `tocsin metrics serve`.
@@ -77,6 +81,9 @@ struct Config {
 [[nodiscard]] Result<Config> load_config(const Path& path);
 // Reads only key_file, because a host generates its key before the rest of the file is complete.
 [[nodiscard]] Result<Path> load_key_path(const Path& config_path);
+
+// False if the file does not exist, or has no operator_key yet.
+[[nodiscard]] Result<bool> has_operator_key(const Path& config_path);
 
 // Ignores mistakes in other keys, so that an agent stays reachable while its file is invalid.
 [[nodiscard]] Result<Path> load_control_socket_path(const Path& config_path);

@@ -2,7 +2,6 @@
 
 #include "config/tls_identities.h"
 #include "platform/service_program.h"
-#include "platform/users.h"
 
 namespace tocsin {
 namespace {
@@ -15,13 +14,15 @@ Result<> check_path_exists(std::string_view key, const std::string& path) {
 }
 
 Result<> check_service_files(const SupervisorSettings& settings) {
+#ifndef _WIN32
+  if (!settings.windows_service.empty()) return make_error("`windows_service` needs Windows");
+#endif
   if (!settings.working_directory.empty()) {
     // The last component resolves only in a directory that this user can enter.
     TOCSIN_RETURN_IF_ERROR(
         check_path_exists("working_directory", settings.working_directory + "/."));
   }
-  if (!settings.user.empty()) TOCSIN_RETURN_IF_ERROR(check_user_exists(settings.user));
-  // With `tocsin exec` the service's own user reads the files, and this user may not see them.
+  // The observer reads the files of a `unit` or `cgroup`, and this user may not see them.
   if (settings.command.empty()) {
     return {};
   }

@@ -10,7 +10,7 @@ namespace {
 // Overrides the umask, because root may write a file that the agent's user must read.
 Result<> write_roster(const Path& path, const Roster& roster) {
   TOCSIN_RETURN_IF_ERROR(create_private_directory(path.parent_path()));
-  TOCSIN_RETURN_IF_ERROR(write_file_atomically(path, roster.get_encoding()));
+  TOCSIN_RETURN_IF_ERROR(write_file_atomically(path, roster.encode_file()));
   std::error_code error;
   std::filesystem::permissions(
       path, std::filesystem::perms{0644},
@@ -60,10 +60,10 @@ Result<std::shared_ptr<const Roster>> load_newest_roster(const Config& config) {
   const auto provisioned = Roster::load(config.roster_file, config.operator_key);
   // A read error must not bring back an older roster.
   if (std::error_code error; exists(update_path, error))
-    TOCSIN_RETURN_IF_ERROR(read_file(update_path));
+    TOCSIN_RETURN_IF_ERROR(read_file(update_path, kMaxRosterFileBytes));
   const auto update = Roster::load(update_path, config.operator_key);
   if (provisioned && update) {
-    return (*update)->get_version() > (*provisioned)->get_version() ? update : provisioned;
+    return (*update)->is_newer_than(**provisioned) ? update : provisioned;
   }
   if (!provisioned && !update) {
     return make_file_error(config, "roster_file", config.roster_file, provisioned.error());
@@ -79,6 +79,11 @@ Result<> save_first_roster(const Config& config, const Roster& roster) {
   TOCSIN_RETURN_IF_ERROR(write_roster(config.roster_file, roster));
   const auto signer = read_file(get_roster_update_path(config)).and_then(read_roster_signer);
   return signer && *signer != config.operator_key ? save_roster_update(config, roster) : Result<>();
+}
+
+Result<> save_newer_roster(const Config& config, const Roster& roster) {
+  const auto saved = load_newest_roster(config);
+  return saved && (*saved)->is_newer_than(roster) ? Result<>() : save_roster_update(config, roster);
 }
 
 Result<> save_roster_update(const Config& config, const Roster& roster) {

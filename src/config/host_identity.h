@@ -32,5 +32,7 @@ struct HostIdentity {
 // The first also replaces an update that a former operator key signed.
 [[nodiscard]] Result<> save_first_roster(const Config& config, const Roster& roster);
 [[nodiscard]] Result<> save_roster_update(const Config& config, const Roster& roster);
+// The same for the agent, which must not undo a concurrent `roster apply`.
+[[nodiscard]] Result<> save_newer_roster(const Config& config, const Roster& roster);
 
 }  // namespace tocsin

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "config/local_fleet.h"
-#include "supervisor/service_monitor.h"
 
 namespace tocsin {
 
@@ -11,16 +10,10 @@ std::vector<std::string> list_private_paths(const Config& config) {
   std::vector<Path> paths = list_fleet_private_paths(config.path.parent_path().parent_path());
   std::error_code error;
   std::erase_if(paths, [&](const Path& path) { return !exists(path, error); });
-  // These can be created after a service has started. The last one stands for the sockets of the
-  // services that a reload adds.
+  // These can be created after a service has started.
   paths.insert(paths.end(), {config.path, config.key_file, config.roster_file,
-                             config.data_directory, config.control_socket,
-                             get_supervisor_socket_path(config.supervisor_socket_directory, "")});
+                             config.data_directory, config.control_socket});
   if (config.guard_socket) paths.push_back(*config.guard_socket);
-  for (const ServiceConfig& service : config.services) {
-    if (!service.supervisor.command.empty() || service.target.is_set()) continue;
-    paths.push_back(get_supervisor_socket_path(config.supervisor_socket_directory, service.name));
-  }
   // The loader keeps its socket, its pins and the observers' sockets in this directory.
   if (std::ranges::any_of(config.services, [](const ServiceConfig& service) {
         return service.guard.data_path == DataPath::Kernel;

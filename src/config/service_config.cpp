@@ -4,13 +4,18 @@
 #include <bit>
 
 #include "alert/alert.h"
+#include "guard/proxy/proxy_protocol.h"
 
 namespace tocsin {
 namespace {
 
-Result<std::string> parse_service_name(std::string_view text) {
-  TOCSIN_RETURN_IF_ERROR(validate_service_name(text));
-  return std::string(text);
+constexpr std::string_view kWrapperUpgradeStep =
+    "version 0.6.0 has removed `tocsin exec`: delete this table and the unit's drop-in file "
+    "tocsin.conf, restart the unit, and run `tocsin service adopt UNIT --apply`";
+
+// The kernel path shows the service its clients, which a transparent proxy did before 0.6.0.
+bool is_transparent(TableReader& reader) {
+  return reader.has_text("client_address", "transparent");
 }
 
 Result<Protocol> parse_protocol(std::string_view text) {
@@ -29,6 +34,16 @@ Result<CredentialDisclosure> parse_credential_disclosure(std::string_view text) 
   return make_error(R"(expected "when-needed", "never" or "always")");
 }
 
+Result<ViolationType> parse_effect_type(std::string_view text) {
+  for (auto value = static_cast<std::uint32_t>(ViolationType::FileWrite);
+       is_known_violation_type(value); ++value) {
+    if (text == to_string(static_cast<ViolationType>(value)))
+      return static_cast<ViolationType>(value);
+  }
+  return make_error(
+      R"(expected "file-write", "library-load", "class-loading" or "script-injection")");
+}
+
 Result<bool> parse_is_big_endian(std::string_view text) {
   if (text != "big" && text != "little") {
     return make_error(R"(expected "big" or "little")");
@@ -45,18 +60,6 @@ Result<std::string> parse_environment_variable(std::string_view text) {
 
 Result<Endpoint> parse_ipv4_endpoint(std::string_view text) {
   return text.starts_with('[') ? make_error("expected an IPv4 address") : parse_endpoint(text);
-}
-
-Result<std::string> parse_unit_name(std::string_view text) {
-  // systemd.unit(5)
-  constexpr std::size_t kMaxLength = 255;
-  const auto is_allowed = [](unsigned char character) {
-    return std::isalnum(character) != 0 ||
-           std::string_view(":-_.\\@").find(static_cast<char>(character)) != std::string_view::npos;
-  };
-  if (!text.empty() && text.size() <= kMaxLength && std::ranges::all_of(text, is_allowed))
-    return complete_unit_name(std::string(text));
-  return make_error(R"(expected the name of a systemd unit, such as "redis-server.service")");
 }
 
 Result<std::string> parse_cgroup_directory(std::string_view text) {
@@ -105,7 +108,8 @@ void read_guard_settings(TableReader& reader, GuardServiceSettings& settings) {
   reader.read_parsed("mode", settings.mode, parse_guard_mode);
   reader.read_parsed("gate_policy", settings.gate_policy, parse_gate_policy);
   reader.read_parsed("skip_screening", settings.skip_screening, parse_screening_skip);
-  reader.read_parsed("client_address", settings.client_address, parse_client_address_mode);
+  if (!is_transparent(reader))
+    reader.read_parsed("client_address", settings.client_address, parse_client_address_mode);
   reader.read_parsed_list("exempt_networks", settings.exempt_networks, parse_ip_network);
   reader.read_parsed_list("allow", settings.allow, parse_ip_network);
   if (reader.has_key("allow") && settings.allow.empty() && !reader.has_errors()) {
@@ -175,7 +179,7 @@ void read_supervisor_settings(TableReader& reader, SupervisorSettings& settings)
   reader.read_parsed_list("environment", settings.environment, parse_environment_variable);
   reader.read_integer("service_port", settings.service_port, 1, 65535);
   reader.read_duration("stop_timeout", settings.stop_timeout);
-  reader.read_parsed("user", settings.user, parse_text);
+  if (reader.has_key("user")) reader.report_error("user", kWrapperUpgradeStep);
   reader.read_table("tls", [&](TableReader& table) {
     TlsFiles& files = settings.replica.tls.emplace();
     table.require_keys({"certificate", "key"});
@@ -186,35 +190,37 @@ void read_supervisor_settings(TableReader& reader, SupervisorSettings& settings)
                     [&](TableReader& table) { read_replica_settings(table, settings.replica); });
 }
 
+bool has_port_placeholder(const std::vector<std::string>& command) {
+  return std::ranges::any_of(command, [](const std::string& argument) {
+    return argument.find("{port}") != std::string::npos;
+  });
+}
+
 void validate_command(TableReader& reader, const SupervisorSettings& settings) {
-  const auto& command = settings.command;
-  if (command.empty()) {
-    if (!settings.backend && settings.service_port == 0) {
-      reader.report_error(
-          "command",
-          "a service needs `unit`, `cgroup` or `command`, or `backend` if `tocsin exec` starts it");
-    }
-    for (const char* key : {"working_directory", "environment"}) {
-      if (reader.has_key(key)) {
-        reader.report_error(key,
-                            "requires `command`; with `tocsin exec` set it in the service's unit");
-      }
-    }
-    return;
-  }
-  const bool has_port = std::any_of(
-      command.begin(), command.end(),
-      [](const std::string& argument) { return argument.find("{port}") != std::string::npos; });
-  if (command.front().empty()) {
+  const bool has_fixed_port = settings.backend || settings.service_port != 0;
+  if (settings.command.empty()) {
+    reader.report_error("command", has_fixed_port
+                                       ? kWrapperUpgradeStep
+                                       : "a service needs `unit`, `cgroup` or `command`");
+  } else if (settings.command.front().empty()) {
     reader.report_error("command", "the program name is empty");
-  } else if (!has_port && !settings.backend && settings.service_port == 0) {
+  } else if (!has_port_placeholder(settings.command) && !has_fixed_port) {
     reader.report_error("command",
                         R"(expected "{port}" in an argument, or the fixed port in `backend`)");
   }
-  if (reader.has_key("user")) {
-    reader.report_error("user",
-                        "applies only to `tocsin exec`; `command` runs as the agent's user");
+}
+
+// The service control manager decides how such a service starts and stops.
+void read_windows_service(TableReader& reader, ServiceConfig& service) {
+  SupervisorSettings& settings = service.supervisor;
+  reader.read_parsed("windows_service", settings.windows_service, parse_text);
+  if (reader.has_text("windows_service", "")) reader.report_error("windows_service", "it is empty");
+  if (service.guard.data_path != DataPath::Proxy)
+    reader.report_error("windows_service", R"(requires data_path="proxy")");
+  for (const char* key : {"command", "working_directory", "environment", "stop_timeout"}) {
+    if (reader.has_key(key)) reader.report_error(key, "does not apply to `windows_service`");
   }
+  if (settings.service_port == 0) settings.service_port = service.guard.listen.port;
 }
 
 void validate_listeners(TableReader& reader, const ServiceConfig& service) {
@@ -238,15 +244,58 @@ void read_attachment_keys(TableReader& reader, ServiceConfig& service) {
   reader.read_parsed("unit", service.target.unit, parse_unit_name);
   reader.read_parsed("cgroup", service.target.cgroup, parse_cgroup_directory);
   const bool has_target = reader.has_key("unit") || reader.has_key("cgroup");
-  if (has_target) service.guard.data_path = DataPath::Kernel;
+  if (has_target || (is_transparent(reader) && reader.has_key("command")))
+    service.guard.data_path = DataPath::Kernel;
   if (!has_target || reader.has_key("listener")) reader.require_keys({"listen"});
   reader.read_parsed("data_path", service.guard.data_path, parse_data_path);
   reader.read_integer("capture_bytes", service.capture_bytes, kMinCaptureBytes, kMaxCaptureBytes);
   if (!std::has_single_bit(service.capture_bytes))
     reader.report_error("capture_bytes", "expected a power of two");
   if (service.guard.data_path == DataPath::Kernel) return;
+  if (is_transparent(reader) && (has_target || reader.has_key("command")))
+    reader.report_error("client_address", R"(requires data_path="kernel")");
   for (const char* key : {"unit", "cgroup", "capture_bytes"}) {
     if (reader.has_key(key)) reader.report_error(key, R"(requires data_path="kernel")");
+  }
+}
+
+// Drops the private ports of a transparent `command`, which then listens on its public ones.
+void convert_transparent_command(TableReader& reader, ServiceConfig& service) {
+  SupervisorSettings& settings = service.supervisor;
+  const auto check_port = [&](std::uint16_t bound_port, const Endpoint& listen) {
+    if (bound_port == listen.port) return;
+    reader.report_error(
+        "client_address",
+        fmt::format(R"(selects data_path="kernel" since version 0.6.0, so make the command bind )"
+                    R"(listen="{}" instead of port={}, and delete backend, backend_port and )"
+                    "service_port",
+                    to_string(listen), bound_port));
+  };
+  std::uint16_t first_port = settings.service_port;
+  if (first_port == 0) {
+    first_port = settings.backend && !has_port_placeholder(settings.command)
+                     ? settings.backend->port
+                     : service.guard.listen.port;
+  }
+  check_port(first_port, service.guard.listen);
+  bool is_local = is_loopback(service.guard.listen);
+  for (ListenerSettings& listener : service.guard.extra_listeners) {
+    const std::uint16_t port =
+        listener.service_port != 0 ? listener.service_port : listener.backend_port;
+    if (port != 0) check_port(port, listener.listen);
+    listener.backend_port = listener.service_port = 0;
+    is_local &= is_loopback(listener.listen);
+  }
+  settings.backend.reset();
+  // The command may bind every address, which the proxy kept private.
+  if (is_local && service.guard.allow.empty())
+    service.guard.allow = {parse_ip_network("127.0.0.0/8").value(),
+                           parse_ip_network("::1/128").value()};
+  if (!service.guard.allow.empty() && service.guard.mode == GuardMode::Observe) {
+    reader.report_error(
+        "client_address",
+        R"(selects data_path="kernel" since version 0.6.0, where mode="observe" refuses no client: )"
+        R"(restrict them in the service, and replace this key by data_path="kernel")");
   }
 }
 
@@ -262,7 +311,11 @@ void complete_attached_service(TableReader& reader, ServiceConfig& service) {
     reader.report_table_error(fmt::format(
         R"(service "{}": data_path="kernel" needs exactly one of `unit`, `cgroup` and `command`)",
         service.name));
-  refuse_keys({"backend", "service_port", "user"}, R"(does not apply to data_path="kernel")");
+  if (is_transparent(reader) && !settings.command.empty()) {
+    convert_transparent_command(reader, service);
+  } else {
+    refuse_keys({"backend", "service_port"}, R"(does not apply to data_path="kernel")");
+  }
   if (service.target.is_set())
     refuse_keys({"working_directory", "environment", "stop_timeout"}, "requires `command`");
   if (!reader.has_key("listen")) refuse_keys({"protocol"}, "requires `listen`");
@@ -277,23 +330,28 @@ void complete_attached_service(TableReader& reader, ServiceConfig& service) {
   }
 }
 
+// At ::1 all UDP clients would share one source address, whose ports pass to other clients, and
+// with them a late reply. An IPv6 socket can have an IPv4 address too.
+void avoid_ipv6_datagram_backend(ServiceConfig& service) {
+  std::optional<Endpoint>& backend = service.supervisor.backend;
+  if (!backend || backend->address != "::1") return;
+  backend->address = "127.0.0.1";
+  const std::vector<ServicePort> ports = list_service_ports(service);
+  const auto has_conflict = [&](const ServicePort& port) {
+    return std::ranges::count_if(ports, std::bind_front(are_ports_conflicting, port)) > 1;
+  };
+  if (std::ranges::count(ports, Protocol::Udp, &ServicePort::protocol) == 0 ||
+      std::ranges::any_of(ports, has_conflict))
+    backend->address = "::1";
+}
+
 void complete_proxied_service(ServiceConfig& service) {
+  avoid_ipv6_datagram_backend(service);
   for (const ListenerSettings& listener : service.guard.extra_listeners) {
     service.supervisor.replica.extra_listeners.push_back(
         {listener.protocol, listener.backend_port, listener.uses_tls, listener.service_port});
   }
-  service.supervisor.expects_proxy_header = sends_proxy_header(service.guard);
-  const bool has_ipv6_listener = std::ranges::any_of(
-      list_service_ports(service),
-      [](const ServicePort& port) { return port.endpoint.address.find(':') != std::string::npos; });
-  service.supervisor.accepts_ipv6_clients =
-      service.guard.client_address == ClientAddressMode::Transparent &&
-      (!service.guard.trusted_proxies.empty() || has_ipv6_listener);
-  service.supervisor.has_only_ipv4_listeners =
-      service.supervisor.accepts_ipv6_clients && !has_ipv6_listener;
-  service.supervisor.translates_packet_info =
-      service.guard.client_address == ClientAddressMode::Transparent &&
-      std::ranges::count(list_service_ports(service), Protocol::Udp, &ServicePort::protocol) != 0;
+  service.supervisor.proxy_header = make_replay_preamble(service.guard);
 }
 
 void validate_service(TableReader& reader, const ServiceConfig& service) {
@@ -301,7 +359,6 @@ void validate_service(TableReader& reader, const ServiceConfig& service) {
     reader.report_table_error(
         fmt::format("service \"{}\": {}", service.name, result.error().message));
   }
-  if (service.guard.data_path == DataPath::Proxy) validate_command(reader, service.supervisor);
   validate_listeners(reader, service);
   const auto& backend = service.supervisor.backend;
   if (backend && !is_loopback(*backend)) {
@@ -314,6 +371,23 @@ void validate_service(TableReader& reader, const ServiceConfig& service) {
 }
 
 }  // namespace
+
+Result<std::string> parse_service_name(std::string_view text) {
+  TOCSIN_RETURN_IF_ERROR(validate_service_name(text));
+  return std::string(text);
+}
+
+Result<std::string> parse_unit_name(std::string_view text) {
+  // systemd.unit(5)
+  constexpr std::size_t kMaxLength = 255;
+  const auto is_allowed = [](unsigned char character) {
+    return std::isalnum(character) != 0 ||
+           std::string_view(":-_.\\@").find(static_cast<char>(character)) != std::string_view::npos;
+  };
+  if (!text.empty() && text.size() <= kMaxLength && std::ranges::all_of(text, is_allowed))
+    return complete_unit_name(std::string(text));
+  return make_error(R"(expected the name of a systemd unit, such as "redis-server.service")");
+}
 
 bool are_endpoints_conflicting(const Endpoint& left, const Endpoint& right) {
   const auto is_covered = [](const std::string& address, const std::string& other_address) {
@@ -348,6 +422,17 @@ std::vector<ServicePort> list_service_ports(const ServiceConfig& service) {
   return ports;
 }
 
+std::vector<std::uint16_t> list_privileged_ports(const ServiceConfig& service) {
+  constexpr std::uint16_t kFirstUnprivilegedPort = 1024;
+  std::vector<std::uint16_t> ports;
+  if (service.guard.data_path != DataPath::Kernel || service.target.is_set()) return ports;
+  for (std::size_t index = 0; index < service.guard.count_listeners(); ++index) {
+    const std::uint16_t port = service.guard.get_listener(index).listen.port;
+    if (port < kFirstUnprivilegedPort) ports.push_back(port);
+  }
+  return ports;
+}
+
 bool are_ports_conflicting(const ServicePort& left, const ServicePort& right) {
   return left.protocol == right.protocol &&
          are_endpoints_conflicting(left.endpoint, right.endpoint);
@@ -363,6 +448,10 @@ ServiceConfig read_service_config(TableReader& reader) {
   service.detector.shadow_cpu_share = std::clamp(service.guard.shadow_share, 0.01, 0.5);
   reader.read_share("shadow_cpu_share", service.detector.shadow_cpu_share);
   reader.read_parsed_list("allowed_programs", service.call_policy.allowed_programs, parse_text);
+  EffectPolicy& effects = service.supervisor.replica.effect_policy;
+  reader.read_parsed_list("data_directories", effects.data_directories, reader.make_path_parser());
+  reader.read_parsed_list("allowed_effects", effects.allowed_types, parse_effect_type);
+  reader.read_parsed_list("runtime_hooks", effects.hooked_types, parse_effect_type);
   reader.read_integer("max_worker_count", service.max_worker_count, 2, 256);
   service.guard.name = service.name;
   service.supervisor.name = service.name;
@@ -372,9 +461,20 @@ ServiceConfig read_service_config(TableReader& reader) {
   } else {
     complete_proxied_service(service);
   }
-  if (!reader.has_errors()) {
-    validate_service(reader, service);
+  if (reader.has_key("windows_service")) {
+    read_windows_service(reader, service);
+  } else if (!reader.has_errors() && service.guard.data_path == DataPath::Proxy) {
+    validate_command(reader, service.supervisor);
   }
+  if (!reader.has_errors()) validate_service(reader, service);
+  return service;
+}
+
+ServiceConfig make_unit_service(const std::string& name, const std::string& unit) {
+  ServiceConfig service;
+  std::vector<std::string> errors;
+  TableReader::visit_table(toml::table{{"name", name}, {"unit", unit}}, {}, "", errors,
+                           [&](TableReader& reader) { service = read_service_config(reader); });
   return service;
 }
 

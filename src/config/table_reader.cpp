@@ -8,6 +8,10 @@
 namespace tocsin {
 namespace {
 
+constexpr std::size_t kMaxReportedErrorCount = 20;
+// toml++ limits the nesting of values, but recurses without a limit on the parts of dotted keys.
+constexpr std::ptrdiff_t kMaxDotCount = 20'000;
+
 std::string format_scalar(const toml::node& node) {
   if (const auto* text = node.as_string()) {
     return fmt::format("\"{}\"", escape_bytes(text->get()));
@@ -36,7 +40,38 @@ std::string format_value(const toml::node& node) {
   return fmt::format("[{}]", fmt::join(elements, ", "));
 }
 
+std::string_view get_line(std::string_view text, std::size_t line_number) {
+  for (; line_number > 1 && text.find('\n') != std::string_view::npos; --line_number) {
+    text.remove_prefix(text.find('\n') + 1);
+  }
+  return text.substr(0, text.find_first_of("\r\n"));
+}
+
 }  // namespace
+
+Result<toml::table> parse_toml(std::string_view text, const Path& path) {
+  if (const auto dot_count = std::count(text.begin(), text.end(), '.'); dot_count > kMaxDotCount) {
+    return make_error("{}: dot_count={} exceeds max_dot_count={}, which bounds the nesting of keys",
+                      path.string(), dot_count, kMaxDotCount);
+  }
+  try {
+    return toml::parse(text);
+  } catch (const toml::parse_error& error) {
+    const std::size_t line_number = error.source().begin.line;
+    return make_error("{}:{}: invalid TOML in `{}`: {}", path.string(), line_number,
+                      escape_bytes(get_line(text, line_number)), escape_bytes(error.description()));
+  }
+}
+
+Result<> read_toml(std::string_view text, const Path& path,
+                   const TableReader::TableVisitor& visitor) {
+  TOCSIN_ASSIGN_OR_RETURN(table, parse_toml(text, path));
+  std::vector<std::string> errors;
+  TableReader::visit_table(table, path, "", errors, visitor);
+  if (errors.empty()) return {};
+  errors.resize(std::min(errors.size(), kMaxReportedErrorCount));
+  return make_error("{}", fmt::join(errors, "\n"));
+}
 
 Result<std::string> parse_text(std::string_view text) {
   if (text.find('\0') != std::string_view::npos) {
@@ -156,8 +191,13 @@ void TableReader::require_keys(std::initializer_list<std::string_view> keys) {
   }
 }
 
+bool TableReader::has_text(std::string_view key, std::string_view text) {
+  const toml::node* node = find_node(key);
+  return node != nullptr && node->value<std::string_view>() == text;
+}
+
 void TableReader::report_error(std::string_view key, std::string_view reason) {
-  if (const toml::node* node = table_.get(key)) {
+  if (const toml::node* node = find_node(key)) {
     report_node_error(key, *node, reason);
   } else {
     add_error(table_, fmt::format("{}{} is missing: {}", key_prefix_, key, reason));

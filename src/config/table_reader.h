@@ -77,6 +77,8 @@ class TableReader {
   [[nodiscard]] std::function<Result<std::string>(std::string_view)> make_path_parser() const;
 
   [[nodiscard]] bool has_key(std::string_view key) const { return table_.contains(key); }
+  // Whether the value of `key` is the string `text`.
+  [[nodiscard]] bool has_text(std::string_view key, std::string_view text);
   void require_keys(std::initializer_list<std::string_view> keys);
   // Reports a mistake in the value of `key`.
   void report_error(std::string_view key, std::string_view reason);
@@ -105,6 +107,11 @@ class TableReader {
   std::size_t initial_error_count_;
   std::vector<std::string_view> known_keys_;
 };
+
+// Errors name `path`. The second function reports each mistake that `visitor` finds, up to 20.
+[[nodiscard]] Result<toml::table> parse_toml(std::string_view text, const Path& path);
+[[nodiscard]] Result<> read_toml(std::string_view text, const Path& path,
+                                 const TableReader::TableVisitor& visitor);
 
 // A parser for read_parsed that accepts any string without a NUL character.
 [[nodiscard]] Result<std::string> parse_text(std::string_view text);

@@ -1,1 +1,1 @@
-tocsin_add_library(detector DEPENDS tocsin_binding tocsin_guard tocsin_verifier_core tocsin_worker)
+tocsin_add_library(detector DEPENDS tocsin_binding tocsin_effects tocsin_guard tocsin_verifier_core tocsin_worker)

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <optional>
 #include <utility>
 
 #include "verifier/encoding_models.h"
@@ -64,16 +65,41 @@ SessionList list_queued_sessions(SessionList unanswered, TimePoint event_time) {
   return unanswered;
 }
 
-}  // namespace
-
 ReplayScript make_greeting_script(ObservedSession session) {
-  if (session.greeting.empty() && !session.replies.empty())
-    session.greeting = session.replies.front();
   session.messages.emplace(session.messages.begin());
   session.replies = {std::exchange(session.greeting, {}), ""};
   session.follows_reply = {false, true};
   return list_replay_scripts(session).front();
 }
+
+// A long overflow is mostly padding. If the same padding precedes and follows the discarded input,
+// returns the session with that padding in its place, as far as an alert can hold it.
+std::optional<ObservedSession> fill_gap(ObservedSession session) {
+  constexpr std::size_t kComparedBytes = 48;
+  constexpr std::size_t kPeriodBytes = 12;  // A multiple of those of padding in any usual encoding.
+  constexpr std::uint64_t kMaxAlertBytes = std::uint64_t{768} << 10;
+  const std::size_t index = session.gap_message_index;
+  const std::size_t retained_bytes = count_session_bytes(session.messages);
+  if (session.gap_bytes == 0 || index == 0 || index >= session.messages.size() ||
+      retained_bytes >= kMaxAlertBytes)
+    return std::nullopt;
+  Bytes& head = session.messages[index - 1];
+  if (head.size() < kComparedBytes) return std::nullopt;
+  const Bytes padding = head.substr(head.size() - kComparedBytes);
+  const ByteView tail = ByteView(session.messages[index]).substr(0, kComparedBytes - kPeriodBytes);
+  if (!padding.ends_with(padding.substr(0, kComparedBytes - kPeriodBytes)) ||
+      !padding.substr(session.gap_bytes % kPeriodBytes).starts_with(tail))
+    return std::nullopt;
+  const std::uint64_t max_bytes = kMaxAlertBytes - retained_bytes;
+  const std::uint64_t excess_bytes = session.gap_bytes - std::min(session.gap_bytes, max_bytes);
+  const std::uint64_t omitted_bytes =
+      std::min(session.gap_bytes, (excess_bytes + kPeriodBytes - 1) / kPeriodBytes * kPeriodBytes);
+  for (std::size_t offset = 0; offset < session.gap_bytes - omitted_bytes; ++offset)
+    head += padding[offset % kPeriodBytes];
+  return session;
+}
+
+}  // namespace
 
 std::vector<Candidate> list_candidates(const std::shared_ptr<const ObservedSession>& session) {
   std::vector<ReplayScript> scripts = list_replay_scripts(*session);
@@ -95,6 +121,8 @@ std::vector<Candidate> list_candidates(const std::shared_ptr<const ObservedSessi
   }
   for (ReplayScript& script : scripts)
     candidates.push_back({std::move(script), session, !session->is_truncated});
+  if (const auto filled = session->gap_bytes > 0 ? fill_gap(*session) : std::nullopt)
+    candidates.push_back({list_replay_scripts(*filled).back(), session, false});
   std::vector<Candidate> first_socket_forms;
   for (const Candidate& candidate : candidates) {
     if (std::ranges::any_of(candidate.script.layout.routes, &MessageRoute::socket_index))
@@ -129,7 +157,8 @@ bool contains_program_name(const ObservedSession& session, const std::set<Bytes>
 }
 
 SessionKey make_session_key(const ObservedSession& session) {
-  return {session.last_input_time, session.session_id, count_session_bytes(session.messages)};
+  return {session.last_input_time, session.session_id, count_session_bytes(session.messages),
+          session.sources.size()};
 }
 
 SessionList interleave_sessions(const std::vector<SessionList>& lists) {
@@ -145,15 +174,21 @@ SessionList interleave_sessions(const std::vector<SessionList>& lists) {
   return sessions;
 }
 
+SessionList list_possible_causes(std::vector<ObservedSession> sessions, TimePoint event_time) {
+  SessionList causes;
+  for (ObservedSession& session : sessions) {
+    if (!session.messages.empty() && session.start_time <= event_time)
+      causes.push_back(std::make_shared<const ObservedSession>(std::move(session)));
+  }
+  return causes;
+}
+
 SessionList rank_sessions(std::vector<ObservedSession> logged_sessions,
                           const std::vector<Bytes>& hints, TimePoint event_time) {
-  SessionList sessions;
+  SessionList sessions = list_possible_causes(std::move(logged_sessions), event_time);
   SessionList unanswered;
-  for (ObservedSession& logged : logged_sessions) {
-    if (logged.messages.empty() || logged.start_time > event_time) continue;
-    sessions.push_back(std::make_shared<const ObservedSession>(std::move(logged)));
-    if (!sessions.back()->is_answered) unanswered.push_back(sessions.back());
-  }
+  std::ranges::copy_if(sessions, std::back_inserter(unanswered),
+                       [](const auto& session) { return !session->is_answered; });
   sessions = sort_unanswered_sessions(std::move(sessions), unanswered);
   std::multimap<std::size_t, SessionList::value_type, std::greater<>> sessions_by_hint_count;
   for (const auto& session : sessions)

@@ -18,27 +18,27 @@ struct Candidate {
   bool names_program = false;        // It is replayed even if other sessions explain every event.
   bool has_guessed_sources = false;  // It is replayed although the session has been examined.
   bool has_other_socket = false;     // It goes to the first socket, which the session did not use.
-  bool skips_timers = false;         // See AnalysisRequest::timer_skipping_indices.
 };
-
-// A replay takes a greeting for the reply to a connection's first message, and does not await the
-// timers that hold an answered message. In this form of a session with one message, the client
-// first reads the greeting. If the session has none, its reply is taken for one.
-[[nodiscard]] ReplayScript make_greeting_script(ObservedSession session);
 
 // Returns the forms of list_replay_scripts. If the session is long or has a gap, they are preceded
 // by its last request alone, and by its first and last few requests. Their forms for the first
 // socket come first, as in list_scripts_with_first_socket. An unanswered message that follows a
-// greeting also has the form of make_greeting_script.
+// greeting also has a form in which the client first reads that greeting. A gap within padding also
+// has a form with padding in its place.
 [[nodiscard]] std::vector<Candidate> list_candidates(
     const std::shared_ptr<const ObservedSession>& session);
 
 using SessionList = std::vector<std::shared_ptr<const ObservedSession>>;
-// Identifies a session with its current content. Keys are ordered by the time of the last input.
-using SessionKey = std::tuple<TimePoint, std::uint64_t, std::size_t>;
+// Identifies a session with its current content and sources. Keys are ordered by the time of the
+// last input.
+using SessionKey = std::tuple<TimePoint, std::uint64_t, std::size_t, std::size_t>;
 [[nodiscard]] SessionKey make_session_key(const ObservedSession& session);
 // Takes from each list in turn, without duplicates.
 [[nodiscard]] SessionList interleave_sessions(const std::vector<SessionList>& lists);
+
+// Omits the sessions that have no input or have started after the event.
+[[nodiscard]] SessionList list_possible_causes(std::vector<ObservedSession> sessions,
+                                               TimePoint event_time);
 
 // Returns the sessions that may have caused an event, the most likely first. Three orders
 // alternate, so that traffic which misleads one of them only delays the search by a constant

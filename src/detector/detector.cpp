@@ -12,10 +12,12 @@
 #include "call_policy/call_policy.h"
 #include "detector/call_history.h"
 #include "detector/candidates.h"
-#include "detector/designed_calls.h"
+#include "detector/effect_monitor.h"
 #include "detector/executed_programs.h"
 #include "detector/session_search.h"
 #include "detector/shadow_budget.h"
+#include "detector/signature_allowlist.h"
+#include "guard/inspection/suspects.h"
 #include "platform/clock.h"
 #include "verifier/encoding_models.h"
 
@@ -30,7 +32,9 @@ constexpr Duration kDelayAfterFinding = 500ms;
 // A call that no session explains, such as a periodic job, counts as designed for this long.
 constexpr Duration kUnexplainedExecTimeout = 10s;
 // Bounds the cost of a service that keeps running programs with new names.
+// The first few searches do not wait, so an occasional periodic job delays no alert.
 constexpr Duration kDelayAfterUnexplainedExec = 500ms;
+constexpr int kUnexplainedExecBurstCount = 8;
 // Between two searches for the names of programs that the service runs by design. The factor
 // applies to the duration of the last one, and so limits these searches to a fifth of a core.
 constexpr Duration kMinNameSearchInterval = 500ms;
@@ -39,6 +43,11 @@ constexpr int kNameSearchIdleFactor = 4;
 constexpr Duration kCrashAftermath = 2s;
 // After the most likely sessions, the search for a crash continues through the log for this long.
 constexpr Duration kMaxSearchDuration = 3s;
+// However slow the host is, it ends only after this many candidates.
+constexpr std::size_t kMinSearchedCandidateCount = 256;
+// An analysis of the suspects that takes longer gets a copy of the log, which a busy service
+// overwrites.
+constexpr Duration kLogRetentionDelay = 20ms;
 constexpr std::size_t kAddressHintBytes = 6;
 
 constexpr std::array<Duration, 5> kRetryDelays = {200ms, 1s, 4s, 15s, 60s};
@@ -69,8 +78,8 @@ using AnalysisHandler = std::function<void(const Analysis&, const AnalysisResult
 }  // namespace
 
 std::string_view to_string(DetectionSource source) {
-  constexpr std::array<std::string_view, 4> kNames = {"crash_monitor", "exec_monitor",
-                                                      "shadow_replay", "screening"};
+  constexpr std::array<std::string_view, 5> kNames = {
+      "crash_monitor", "exec_monitor", "shadow_replay", "screening", "effect_monitor"};
   return kNames.at(static_cast<std::size_t>(source));
 }
 
@@ -93,11 +102,18 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
       : pool_(pool),
         handlers_(std::move(handlers)),
         timer_(io_context),
+        retention_timer_(io_context),
+        effect_monitor_(io_context,
+                        {[this](SessionsHandler handler) {
+                           handlers_.get_recent_sessions(bind_weakly(std::move(handler)));
+                         },
+                         std::bind_front(&Implementation::analyse_effect, this)}),
         shadow_budget_(settings.shadow_cpu_share) {}
 
   void stop_handlers() { is_stopped_ = true; }
   [[nodiscard]] DetectorCounters get_counters() const { return counters_; }
   [[nodiscard]] const CallHistory& get_call_history() const { return call_history_; }
+  [[nodiscard]] EffectMonitor& get_effect_monitor() { return effect_monitor_; }
   [[nodiscard]] bool is_analysing() const {
     return search_ || is_waiting_ || !pending_events_.empty() || !bugs_in_analysis_.empty() ||
            pending_retry_count_ > 0 || pending_filter_count_ > 0 || traced_crash_;
@@ -144,13 +160,13 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
         add_program_name(Bytes(file_name.substr(0, length)));
     }
     Bytes signature = get_exec_signature(path, arguments);
-    if (designed_calls_.has_signature(signature, current_time + 2 * kUnexplainedExecTimeout))
+    if (allowed_calls_.has_signature(signature, current_time + 2 * kUnexplainedExecTimeout))
       call_history_.add_designed_call(signature, flatten_exec_call(path, arguments));
     const bool is_new_call =
-        !designed_calls_.has_signature(signature, current_time) &&
+        !allowed_calls_.has_signature(signature, current_time) &&
         pending_events_.exec_signatures.size() < EventBatch::kMaxExecSignatureCount;
     if (is_new_call) {
-      designed_calls_.add_signature(signature, current_time + kUnexplainedExecTimeout);
+      allowed_calls_.add_signature(signature, current_time + kUnexplainedExecTimeout);
       // The hints of calls that the service makes by design give way.
       if (pending_events_.count_events() == 0) pending_events_.hints.clear();
       pending_events_.exec_signatures.push_back(std::move(signature));
@@ -190,6 +206,18 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
                      });
   }
 
+  bool try_test_replicas(const std::vector<ReplayScript>& samples,
+                         std::function<void(const SelfTestResult&)> handler) {
+    if (!shadow_budget_.try_start_replay(get_current_time())) return false;
+    pool_.run_self_test(
+        bind_weakly([this, handler = std::move(handler)](const SelfTestResult& result) {
+          shadow_budget_.finish_replay(result.duration);
+          handler(result);
+        }),
+        samples, JobKind::Shadow);
+    return true;
+  }
+
   void classify_session(JobKind kind, DetectionSource source, ObservedSession session,
                         WorkerPool::SessionHandler handler) {
     const std::vector<ReplayScript> scripts = list_scripts_with_first_socket(session);
@@ -203,14 +231,33 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
         if (handlers_.on_variant && result.script_index < forms.size())
           handlers_.on_variant(result.check.bug, forms[result.script_index],
                                source != DetectionSource::Screening);
-        if (source != DetectionSource::Screening) report_known_bug(result.check.bug, session);
+        const std::size_t first_socket_count = forms.size() - list_replay_scripts(session).size();
+        if (source == DetectionSource::ShadowReplay && result.script_index < first_socket_count)
+          return confirm_on_own_socket(session, result.duration, handler);
+        if (source != DetectionSource::Screening)
+          report_known_bug(result.check.bug, session, source);
       }
       handler(std::move(result));
     };
-    pool_.classify_session(kind, scripts, bind_weakly(std::move(handle_result)));
+    pool_.classify_session(kind, scripts, bind_weakly(std::move(handle_result)),
+                           source == DetectionSource::CrashMonitor);
   }
 
  private:
+  // A replay of `duration` has shown a known bug of the first socket, which the session's own
+  // socket may not have.
+  void confirm_on_own_socket(const ObservedSession& session, Duration duration,
+                             const WorkerPool::SessionHandler& handler) {
+    auto handle_result = [this, session, duration, handler](SessionResult own) {
+      if (own.check.verdict == Verdict::Verified && pool_.is_known_bug(own.check.bug))
+        report_known_bug(own.check.bug, session, DetectionSource::ShadowReplay);
+      own.duration += duration;
+      handler(std::move(own));
+    };
+    pool_.classify_session(JobKind::Shadow, list_replay_scripts(session),
+                           bind_weakly(std::move(handle_result)));
+  }
+
   void report_analysis_finished() {
     if (!handlers_.on_analysis_finished) return;
     asio::post(timer_.get_executor(), [weak_self = weak_from_this()] {
@@ -243,6 +290,13 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
                  });
   }
 
+  void analyse_effect(std::vector<Candidate> candidates, std::function<void(bool)> handler) {
+    run_analysis({std::move(candidates), DetectionSource::EffectMonitor},
+                 [handler = std::move(handler)](const Analysis&, const AnalysisResult& result) {
+                   handler(result.finding.has_value());
+                 });
+  }
+
   void run_analysis(Analysis analysis, AnalysisHandler handler) {
     AnalysisRequest request{.event_count = analysis.event_count,
                             .exec_signatures = analysis.exec_signatures,
@@ -251,16 +305,13 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
     if (analysis.source != DetectionSource::Screening)
       request.executed_programs = executed_programs_.get_names(get_current_time());
     for (const Candidate& candidate : analysis.candidates) {
-      // No search repeats the deferred candidates of a retry.
-      if (candidate.skips_timers && analysis.retry_count == 0)
-        request.timer_skipping_indices.insert(request.candidates.size());
       request.candidates.push_back(candidate.script);
       if (candidate.names_program) ++request.event_count;
     }
     auto handle_result = [this, analysis = std::move(analysis),
                           handler = std::move(handler)](AnalysisResult result) {
       for (const Bytes& signature : result.permitted_exec_signatures) {
-        designed_calls_.add_signature(signature, TimePoint::max());
+        allowed_calls_.add_signature(signature, TimePoint::max());
       }
       if (result.finding) ++pending_filter_count_;
       if (!result.error.empty()) schedule_retry(analysis, result.error);
@@ -302,7 +353,7 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
       if (analysis.source == DetectionSource::CrashMonitor ||
           (candidate.is_complete && analysis.source != DetectionSource::Screening)) {
         if (attribute_violation(bug, candidate, analysis.source))
-          report_known_bug(bug, *candidate.session);
+          report_known_bug(bug, *candidate.session, analysis.source);
       }
     }
     if (!result.finding || is_stopped_) return;
@@ -310,8 +361,10 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
     const Candidate& candidate = analysis.candidates[result.finding->candidate_index];
     const bool is_attributed = !result.finding->gap &&
                                attribute_violation(result.finding->bug, candidate, analysis.source);
-    handlers_.on_detection(
-        {std::move(*result.finding), analysis.source, candidate.session->client, is_attributed});
+    const bool is_stopped =
+        is_stopped_live(result.finding->bug, *candidate.session, analysis.source);
+    handlers_.on_detection({std::move(*result.finding), analysis.source, candidate.session->client,
+                            is_attributed, is_stopped});
   }
 
   // A cut can turn harmless input into an exploit, as a mail body without its DATA command. Returns
@@ -335,8 +388,18 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
     return false;
   }
 
-  void report_known_bug(const Bug& bug, const ObservedSession& session) const {
-    if (handlers_.on_known_bug_reached && !is_stopped_)
+  // A replica has no live check, so it completes an attempt that has failed in the service. The
+  // effect monitor reports one that has passed.
+  [[nodiscard]] bool is_stopped_live(const Bug& bug, const ObservedSession& session,
+                                     DetectionSource source) const {
+    return source == DetectionSource::ShadowReplay && is_effect_type(bug.type) &&
+           handlers_.has_stopped_effect &&
+           handlers_.has_stopped_effect(bug.type, session.start_time);
+  }
+
+  void report_known_bug(const Bug& bug, const ObservedSession& session,
+                        DetectionSource source) const {
+    if (handlers_.on_known_bug_reached && !is_stopped_ && !is_stopped_live(bug, session, source))
       handlers_.on_known_bug_reached(bug, session);
   }
 
@@ -369,18 +432,49 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
     if (search_) carry_over_search();
     search_start_time_ = get_current_time();
     // The guard's copy may precede the cause of an event that is reported from now on.
-    handlers_.get_recent_sessions(bind_weakly(
-        std::bind_front(&Implementation::start_search, this, std::exchange(pending_events_, {}))));
+    EventBatch events = std::exchange(pending_events_, {});
+    if (handlers_.get_suspect_sessions && events.count_events() == 1 &&
+        retained_sessions_.empty()) {
+      return handlers_.get_suspect_sessions(
+          events.hints,
+          bind_weakly(std::bind_front(&Implementation::start_with_suspects, this, events)));
+    }
+    handlers_.get_recent_sessions(
+        bind_weakly([this, events = std::move(events)](std::vector<ObservedSession> sessions) {
+          search_.emplace(events, examined_sessions_);
+          add_log(++counters_.search_count, std::move(sessions));
+        }));
+  }
+
+  void start_with_suspects(const EventBatch& events, std::vector<ObservedSession> sessions) {
+    ++counters_.search_count;
+    sessions.resize(std::min(sessions.size(), kMaxSuspectCount));
+    search_.emplace(events, examined_sessions_).add_suspects(std::move(sessions));
+    if (search_->is_finished()) return request_log();
+    retention_timer_.expires_after(kLogRetentionDelay);
+    retention_timer_.async_wait(bind_weakly([this, events](std::error_code error) {
+      if (!error) retain_likely_sessions(events);
+    }));
+    analyse_next_candidates();
+  }
+
+  void request_log() {
+    handlers_.get_recent_sessions(
+        bind_weakly(std::bind_front(&Implementation::add_log, this, counters_.search_count)));
   }
 
   // A busy service overwrites the guard's log within milliseconds, so an event that must wait for
   // its search keeps the most likely sessions.
   void search_or_retain_sessions() {
     advance_search();
-    if (pending_events_.count_events() != 1) return;
-    handlers_.get_recent_sessions(bind_weakly([this, events = pending_events_](
-                                                  std::vector<ObservedSession> sessions) {
-      retain_sessions(rank_sessions(std::move(sessions), events.hints, events.last_report_time));
+    if (pending_events_.count_events() == 1) retain_likely_sessions(pending_events_);
+  }
+
+  void retain_likely_sessions(const EventBatch& events) {
+    handlers_.get_recent_sessions(bind_weakly([this,
+                                               events](std::vector<ObservedSession> sessions) {
+      if (search_ || is_waiting_ || !pending_events_.empty())
+        retain_sessions(rank_sessions(std::move(sessions), events.hints, events.last_report_time));
     }));
   }
 
@@ -396,7 +490,8 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
     const EventBatch& events = search_->get_events();
     const auto source =
         events.crash_count > 0 ? DetectionSource::CrashMonitor : DetectionSource::ExecMonitor;
-    if (get_current_time() > search_start_time_ + kMaxSearchDuration)
+    if (get_current_time() > search_start_time_ + kMaxSearchDuration &&
+        search_->count_taken_candidates() >= kMinSearchedCandidateCount)
       search_->drop_remaining_sessions();
     const std::size_t event_count = search_->get_unexplained_count();
     run_analysis({search_->take_candidates(), source, false, event_count, events.exec_signatures},
@@ -419,10 +514,16 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
     search_.reset();
   }
 
-  void start_search(EventBatch events, std::vector<ObservedSession> sessions) {
-    ++counters_.search_count;
-    search_.emplace(std::move(events), std::move(sessions), examined_sessions_,
-                    std::exchange(retained_sessions_, {}));
+  // Returns false for the late response to a search that another one has replaced.
+  bool accept_response(std::uint64_t search_number) {
+    const bool is_current = search_ && search_number == counters_.search_count;
+    if (!is_current) --detached_job_count_;
+    return is_current;
+  }
+
+  void add_log(std::uint64_t search_number, std::vector<ObservedSession> sessions) {
+    if (!accept_response(search_number)) return;
+    search_->add_log(std::move(sessions), std::exchange(retained_sessions_, {}));
     if (!search_->is_finished()) return analyse_next_candidates();
     finish_search();
     is_waiting_ = false;
@@ -431,14 +532,18 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
 
   void apply_analysis(std::uint64_t search_number, const Analysis& analysis,
                       const AnalysisResult& result) {
-    if (!search_ || search_number != counters_.search_count) {
-      --detached_job_count_;
-      return;
-    }
+    if (!accept_response(search_number)) return;
     search_->apply_result(analysis.candidates, result);
     if (result.audit.gap) exec_gap_ = result.audit.gap;
     if (result.finding) resume_time_ = get_current_time() + kDelayAfterFinding;
     if (search_->has_found_violation()) last_violation_time_ = get_current_time();
+    if (!search_->has_log()) {
+      retention_timer_.cancel();
+      if (!result.finding) return request_log();
+      // Other sessions may name the same program.
+      carry_over_names(search_->get_events());
+      if (pending_events_.empty()) retained_sessions_.clear();
+    }
     if (search_->is_finished()) finish_search();
     is_waiting_ = false;
     advance_search();
@@ -463,8 +568,12 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
       if (!search.has_found_violation()) call_history_.add_unexplained_call(signature);
     }
     if (search.has_skipped_sessions()) carry_over_names(events);
-    if (events.crash_count == 0 && search.get_unexplained_count() > 0)
-      exec_resume_time_ = current_time + kDelayAfterUnexplainedExec;
+    if (events.crash_count == 0 && search.get_unexplained_count() > 0) {
+      exec_resume_time_ =
+          std::max(exec_resume_time_,
+                   current_time - kUnexplainedExecBurstCount * kDelayAfterUnexplainedExec) +
+          kDelayAfterUnexplainedExec;
+    }
     if (const auto gap = std::exchange(exec_gap_, std::nullopt);
         gap && search.get_unexplained_count() > 0 && !search.has_found_violation() &&
         handlers_.on_unverifiable_exec)
@@ -528,6 +637,8 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
   WorkerPool& pool_;
   Handlers handlers_;
   asio::steady_timer timer_;
+  asio::steady_timer retention_timer_;
+  EffectMonitor effect_monitor_;
   DetectorCounters counters_;
   bool is_stopped_ = false;
 
@@ -546,7 +657,7 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
   std::optional<TracedCrash> traced_crash_;
   std::vector<TracedCrash> unresolved_crashes_;  // Each has a bug in bugs_in_analysis_.
   Bytes last_target_bytes_;                      // Of the latest crash that had a target.
-  DesignedCalls designed_calls_;
+  SignatureAllowlist allowed_calls_;
   CallHistory call_history_;
   ExecutedPrograms executed_programs_;
   std::vector<Bug> bugs_in_analysis_;
@@ -579,8 +690,21 @@ void Detector::report_paused_exec(const ExecCall& call) {
   implementation_->report_paused_exec(call);
 }
 
+void Detector::report_effect(const Effect& effect) {
+  implementation_->get_effect_monitor().report_effect(effect);
+}
+
+std::vector<Bytes> Detector::list_earlier_subjects(ViolationType type) const {
+  return implementation_->get_effect_monitor().list_earlier_subjects(type);
+}
+
 void Detector::submit_shadow_sample(ObservedSession session) {
   implementation_->submit_shadow_sample(std::move(session));
+}
+
+bool Detector::try_test_replicas(const std::vector<ReplayScript>& samples,
+                                 std::function<void(const SelfTestResult&)> handler) {
+  return implementation_->try_test_replicas(samples, std::move(handler));
 }
 
 void Detector::screen_session(ObservedSession session, WorkerPool::SessionHandler handler) {

@@ -13,7 +13,13 @@
 
 namespace tocsin {
 
-enum class DetectionSource : std::uint8_t { CrashMonitor, ExecMonitor, ShadowReplay, Screening };
+enum class DetectionSource : std::uint8_t {
+  CrashMonitor,
+  ExecMonitor,
+  ShadowReplay,
+  Screening,
+  EffectMonitor
+};
 
 [[nodiscard]] std::string_view to_string(DetectionSource source);
 
@@ -24,6 +30,7 @@ struct Detection {
   Endpoint client;
   // False if only a part of the client's session is known to commit the violation.
   bool is_attributed = true;
+  bool is_stopped_live = false;  // A live check has stopped the effect that shadow replay shows.
 };
 
 struct DetectorCounters {
@@ -71,6 +78,10 @@ class Detector {
     // Optional. No replay explains a new exec call, and one whose input names its program had a
     // gap.
     std::function<void(const ReplicaGap&)> on_unverifiable_exec{};
+    // Optional. Like get_recent_sessions, for the few most likely ones; see select_suspects.
+    std::function<void(const std::vector<Bytes>& hints, SessionsHandler)> get_suspect_sessions{};
+    // Optional. Whether a live check holds an effect of the type, or has failed one since the time.
+    std::function<bool(ViolationType, TimePoint)> has_stopped_effect{};
   };
 
   Detector(asio::io_context& io_context, WorkerPool& pool, DetectorSettings settings,
@@ -88,13 +99,18 @@ class Detector {
   // may be of another bug. From now on list_earlier_signatures gains no entry, so clients cannot
   // add one.
   void report_paused_exec(const ExecCall& call);
+  void report_effect(const Effect& effect);
   void submit_shadow_sample(ObservedSession session);
+  // Runs a service test within the budget of shadow replay. Returns false if that is spent.
+  [[nodiscard]] bool try_test_replicas(const std::vector<ReplayScript>& samples,
+                                       std::function<void(const SelfTestResult&)> handler);
 
   // Calls the handler once. Verified: block. Refuted: pass.
   // Inconclusive: do not pass. The proof of a new bug also leads to on_detection.
   void screen_session(ObservedSession session, WorkerPool::SessionHandler handler);
 
   [[nodiscard]] std::vector<std::uint64_t> list_earlier_signatures() const;  // See CallHistory.
+  [[nodiscard]] std::vector<Bytes> list_earlier_subjects(ViolationType type) const;
   [[nodiscard]] DetectorCounters get_counters() const;
   [[nodiscard]] DetectorHealth get_health() const;
   // True while a reported event may still lead to on_detection.

@@ -1,12 +1,18 @@
 #include "detector/exec_reviewer.h"
 
 #include <algorithm>
+#include <asio/io_context.hpp>
+#include <asio/steady_timer.hpp>
 #include <deque>
 #include <span>
 
 #include "call_policy/call_policy.h"
+#include "call_policy/exec_gate.h"
 #include "detector/candidates.h"
+#include "detector/effect_monitor.h"
+#include "effects/effect_class.h"
 #include "platform/clock.h"
+#include "verifier/session_input.h"
 
 namespace tocsin {
 namespace {
@@ -18,6 +24,11 @@ constexpr std::size_t kMaxReviewCount = 32;
 constexpr std::size_t kMaxHighRiskSessionCount = 16;
 constexpr std::size_t kMaxOtherSessionCount = 4;
 constexpr std::size_t kMaxHintCount = 16;
+constexpr std::size_t kLeadingSessionBytes = 2048;
+constexpr std::size_t kMaxSearchedBytes = std::size_t{32} << 20;
+constexpr std::size_t kMaxExploitKeyCount = 1024;
+// An answered session that is older cannot have caused a paused effect.
+constexpr Duration kMaxEffectDelay = std::chrono::seconds(2);
 
 // Returns parts of the call that the responsible session is likely to hold.
 std::vector<Bytes> list_hints(const ExecCall& call) {
@@ -40,9 +51,23 @@ std::vector<Bytes> list_hints(const ExecCall& call) {
 class ExecReviewer::Review : public std::enable_shared_from_this<Review> {
  public:
   Review(const std::shared_ptr<SharedState>& shared, ExecQuery query)
-      : shared_(shared), query_(std::move(query)) {}
+      : shared_(shared), query_(std::move(query)), timer_(shared->io_context) {}
+
+  // The reports end with the review, which only its outstanding request owns.
+  void schedule_pending_report() {
+    timer_.expires_after(
+        (query_.risk == CallRisk::Familiar ? ExecGate::kRunTimeout : ExecGate::kFailTimeout) / 5);
+    timer_.async_wait([weak_self = weak_from_this()](std::error_code) {
+      const auto self = weak_self.lock();
+      const auto shared = self ? self->shared_.lock() : nullptr;
+      if (!shared) return;
+      self->schedule_pending_report();
+      shared->handlers.on_decision({self->query_.query_id, ExecVerdict::Pending});
+    });
+  }
 
   void start_replays(std::vector<ObservedSession> sessions) {
+    if (effect_class_ != nullptr) return start_effect_replays(std::move(sessions));
     const SessionList ranked = rank_sessions(std::move(sessions), list_hints(query_.call), time_);
     const std::size_t max_count =
         query_.risk == CallRisk::High ? kMaxHighRiskSessionCount : kMaxOtherSessionCount;
@@ -54,6 +79,65 @@ class ExecReviewer::Review : public std::enable_shared_from_this<Review> {
   }
 
  private:
+  void start_effect_replays(std::vector<ObservedSession> sessions) {
+    const auto shared = shared_.lock();
+    if (!shared) return;
+    const Effect effect = to_effect(query_.call);
+    const SessionList ranked = rank_sessions(std::move(sessions), list_effect_hints(effect), time_);
+    // In a flood of variants, the most likely session decides.
+    for (const std::size_t max_searched_bytes : {kLeadingSessionBytes, kMaxSearchedBytes}) {
+      candidates_.clear();
+      for (Candidate& candidate : list_effect_candidates(ranked, effect, max_searched_bytes)) {
+        const ObservedSession& session = *candidate.session;
+        if (session.is_answered && session.last_input_time < time_ - kMaxEffectDelay) continue;
+        // An answered request may only share a file name with the one that is paused.
+        const bool needs_replay = session.is_answered && effect.type == ViolationType::FileWrite;
+        for (const Bytes& key : list_exploit_keys(candidate)) {
+          if (!needs_replay && shared->exploit_keys.contains(key))
+            return finish_review(ExecVerdict::Refuse);
+        }
+        candidates_.push_back(std::move(candidate));
+      }
+    }
+    for (std::size_t index = 0;
+         needs_explanation() && index < std::min(ranked.size(), kMaxOtherSessionCount); ++index) {
+      if (std::ranges::count(candidates_, ranked[index], &Candidate::session) == 0)
+        candidates_.push_back(list_candidates(ranked[index]).back());
+    }
+    replay_next_candidate();
+  }
+
+  [[nodiscard]] std::vector<Bytes> list_exploit_keys(const Candidate& candidate) const {
+    return effect_class_->list_exploit_keys(concatenate_messages(candidate.script.messages),
+                                            to_effect(query_.call));
+  }
+
+  [[nodiscard]] bool needs_explanation() const {
+    return effect_class_ == nullptr
+               ? query_.risk == CallRisk::High
+               : effect_class_->needs_explanation(to_effect(query_.call), query_.risk);
+  }
+
+  // One session that has chosen the effect decides, whatever the others do by design.
+  void apply_effect_result(SharedState& shared, const Candidate& candidate,
+                           const SessionResult& result, bool is_tolerated) {
+    if (is_tolerated) return finish_review(ExecVerdict::AllowCall);
+    if (result.call_evidence == CallEvidence::Exploit) {
+      if (shared.exploit_keys.size() >= kMaxExploitKeyCount) shared.exploit_keys.clear();
+      for (Bytes& key : list_exploit_keys(candidate)) shared.exploit_keys.insert(std::move(key));
+      return finish_review(ExecVerdict::Refuse);
+    }
+    if (result.call_evidence == CallEvidence::Design) {
+      has_similar_design_ = true;
+      std::erase_if(candidates_,
+                    [&](const Candidate& other) { return other.session == candidate.session; });
+    }
+    // Input that names the effect stays suspect if no replay repeats it.
+    has_similar_exploit_ |=
+        result.call_evidence == CallEvidence::None && !list_exploit_keys(candidate).empty();
+    replay_next_candidate();
+  }
+
   void replay_next_candidate() {
     const auto shared = shared_.lock();
     if (!shared) return;
@@ -69,6 +153,8 @@ class ExecReviewer::Review : public std::enable_shared_from_this<Review> {
     if (!shared) return;
     const bool is_tolerated = result.check.verdict == Verdict::Verified &&
                               shared->handlers.is_bug_disabled(result.check.bug);
+    if (effect_class_ != nullptr)
+      return apply_effect_result(*shared, candidate, result, is_tolerated);
     switch (result.call_evidence) {
       case CallEvidence::Exploit:
         if (is_tolerated) return finish_review(ExecVerdict::AllowCall);
@@ -114,18 +200,22 @@ class ExecReviewer::Review : public std::enable_shared_from_this<Review> {
   [[nodiscard]] ExecVerdict select_inexact_verdict() const {
     if (has_exploit_) return ExecVerdict::Refuse;
     if (has_similar_design_) return ExecVerdict::AllowVariants;
-    return has_similar_exploit_ || query_.risk == CallRisk::High ? ExecVerdict::Refuse
-                                                                 : ExecVerdict::AllowCall;
+    return has_similar_exploit_ || needs_explanation() ? ExecVerdict::Refuse
+                                                       : ExecVerdict::AllowCall;
   }
 
   void finish_review(ExecVerdict verdict) {
     const auto shared = shared_.lock();
-    --shared->review_count;
+    // A tracer of another user could repeat an ID.
+    shared->open_queries.erase(
+        std::ranges::find(shared->open_queries, query_.query_id, &ExecQuery::query_id));
     shared->handlers.on_decision({query_.query_id, verdict});
   }
 
   std::weak_ptr<SharedState> shared_;
   ExecQuery query_;
+  asio::steady_timer timer_;
+  const EffectClass* effect_class_ = find_effect_class(query_.call.type);  // Null for an execve.
   TimePoint time_ = get_current_time();
   std::deque<Candidate> candidates_;
   bool has_exploit_ = false;
@@ -134,10 +224,11 @@ class ExecReviewer::Review : public std::enable_shared_from_this<Review> {
 };
 
 void ExecReviewer::review_call(const ExecQuery& query) {
-  if (shared_->review_count == kMaxReviewCount) return;
-  ++shared_->review_count;
-  shared_->handlers.get_recent_sessions(
-      std::bind_front(&Review::start_replays, std::make_shared<Review>(shared_, query)));
+  if (shared_->open_queries.size() == kMaxReviewCount) return;
+  shared_->open_queries.push_back(query);
+  const auto review = std::make_shared<Review>(shared_, query);
+  review->schedule_pending_report();
+  shared_->handlers.get_recent_sessions(std::bind_front(&Review::start_replays, review));
 }
 
 }  // namespace tocsin

@@ -57,7 +57,8 @@ std::vector<Candidate> join_preceding_sessions(
   known_sources.resize(std::min(known_sources.size(), kMaxSourceCount - 1));
   Sessions predecessors;
   for (const auto& other : logged_sessions) {
-    if (other != session && other->client.address == session->client.address &&
+    if (other->session_id != session->session_id &&
+        other->client.address == session->client.address &&
         other->start_time <= session->last_input_time &&
         std::ranges::count(known_sources, other->session_id, &ObservedSession::session_id) == 0) {
       predecessors.push_back(other.get());

@@ -30,21 +30,36 @@ bool ExaminedSessions::has_violation(const ObservedSession& session) const {
   return entry != entries_.end() && entry->second;
 }
 
-SessionSearch::SessionSearch(EventBatch events, std::vector<ObservedSession> sessions,
-                             ExaminedSessions& examined_sessions, SessionList retained_sessions)
+SessionSearch::SessionSearch(EventBatch events, ExaminedSessions& examined_sessions)
     : events_(std::move(events)),
       examined_sessions_(examined_sessions),
-      unexplained_count_(events_.count_events()) {
+      unexplained_count_(events_.count_events()) {}
+
+void SessionSearch::add_suspects(std::vector<ObservedSession> sessions) {
+  const SessionList suspects = list_possible_causes(std::move(sessions), events_.last_report_time);
+  add_sessions(suspects);
+  for (const auto& session : suspects) suspect_keys_.insert(make_session_key(*session));
+}
+
+void SessionSearch::add_log(std::vector<ObservedSession> sessions, SessionList retained_sessions) {
+  has_log_ = true;
   logged_sessions_ = interleave_sessions(
       {rank_sessions(std::move(sessions), events_.hints, events_.last_report_time),
        std::move(retained_sessions)});
+  add_sessions(logged_sessions_);
+  if (!leading_sessions_.empty() && !suspect_keys_.empty()) update_candidates();
+}
+
+void SessionSearch::add_sessions(const SessionList& sessions) {
   const std::size_t max_count = events_.crash_count > 0           ? kMaxCrashSessionCount
                                 : events_.exec_signatures.empty() ? 0
                                                                   : kMaxExecSessionCount;
   SessionList selected;
   std::set<const ObservedSession*> named;
-  for (const auto& session : logged_sessions_) {
-    if (examined_sessions_.has_session(*session)) continue;
+  for (const auto& session : sessions) {
+    if (examined_sessions_.has_session(*session) ||
+        suspect_keys_.contains(make_session_key(*session)))
+      continue;
     const bool names_program =
         session->last_input_time >= events_.first_exec_time - kMaxExecDelay &&
         contains_program_name(*session, events_.program_names);
@@ -68,8 +83,6 @@ void SessionSearch::add_candidates(const SessionList& sessions,
   for (std::size_t index = 0; index < sessions.size(); ++index) {
     for (Candidate& candidate : list_candidates(sessions[index])) {
       candidate.names_program = named.contains(sessions[index].get());
-      candidate.skips_timers =
-          leading_sessions_.empty() || sessions[index] != leading_sessions_.front();
       const bool is_last_form =
           candidate.is_complete && !candidate.has_other_socket && events_.count_events() == 0;
       const std::size_t cost = 1 + candidate.script.messages.size() / kMessagesPerCostUnit;
@@ -82,10 +95,8 @@ void SessionSearch::add_candidates(const SessionList& sessions,
 
 SessionList SessionSearch::list_unexamined_sessions() const {
   SessionList sessions;
-  for (const auto* queue : {&candidates_, &deferred_candidates_}) {
-    for (const Candidate& candidate : *queue) {
-      if (!candidate.has_guessed_sources) sessions.push_back(candidate.session);
-    }
+  for (const Candidate& candidate : candidates_) {
+    if (!candidate.has_guessed_sources) sessions.push_back(candidate.session);
   }
   sessions.insert(sessions.end(), remaining_sessions_.begin(), remaining_sessions_.end());
   return interleave_sessions({sessions});
@@ -101,6 +112,7 @@ std::vector<Candidate> SessionSearch::take_candidates() {
        candidates_.pop_front()) {
     candidates.push_back(std::move(candidates_.front()));
   }
+  taken_candidate_count_ += candidates.size();
   return candidates;
 }
 
@@ -108,14 +120,11 @@ void SessionSearch::apply_result(const std::vector<Candidate>& candidates,
                                  const AnalysisResult& result) {
   for (const std::size_t index : result.unconfirmed_indices)
     unconfirmed_sessions_.insert(make_session_key(*candidates[index].session));
-  for (const std::size_t index : result.deferred_indices) defer_candidate(candidates[index]);
   for (std::size_t index = 0; index < result.examined_count; ++index) {
     const auto& session = candidates[index].session;
-    const bool has_other_form =
-        std::ranges::count(std::span(candidates).subspan(index + 1), session, &Candidate::session) >
-            0 ||
-        std::ranges::count(candidates_, session, &Candidate::session) > 0 ||
-        std::ranges::count(deferred_candidates_, session, &Candidate::session) > 0;
+    const bool has_other_form = std::ranges::count(std::span(candidates).subspan(index + 1),
+                                                   session, &Candidate::session) > 0 ||
+                                std::ranges::count(candidates_, session, &Candidate::session) > 0;
     if (!has_other_form && !unconfirmed_sessions_.contains(make_session_key(*session)))
       examined_sessions_.add_session(*session);
   }
@@ -146,6 +155,10 @@ void SessionSearch::apply_result(const std::vector<Candidate>& candidates,
             .subspan(std::max<std::size_t>(result.examined_count, causes.empty() ? 1 : 0));
     candidates_.insert(candidates_.begin(), remaining.begin(), remaining.end());
   }
+  update_candidates();
+}
+
+void SessionSearch::update_candidates() {
   const auto is_unneeded = [&](const Candidate& candidate) {
     if (candidate.has_guessed_sources) return has_found_violation_;
     return examined_sessions_.has_session(*candidate.session) ||
@@ -153,24 +166,8 @@ void SessionSearch::apply_result(const std::vector<Candidate>& candidates,
             candidate.session->last_input_time <= earliest_known_bug_time_);
   };
   std::erase_if(candidates_, is_unneeded);
-  std::erase_if(deferred_candidates_, is_unneeded);
-  if ((events_.crash_count > 0 || unexplained_count_ > 0) && !has_found_violation_)
+  if (has_log_ && (events_.crash_count > 0 || unexplained_count_ > 0) && !has_found_violation_)
     add_less_likely_candidates();
-  if (candidates_.empty()) candidates_.swap(deferred_candidates_);
-}
-
-void SessionSearch::defer_candidate(Candidate candidate) {
-  if (std::exchange(candidate.skips_timers, false)) deferred_candidates_.push_back(candidate);
-  // The guard records a greeting as the reply if the client has not waited for it.
-  const ObservedSession& session = *candidate.session;
-  if (session.messages.size() != 1 || !session.is_answered || !candidate.is_complete ||
-      candidate.has_other_socket)
-    return;
-  ReplayScript script = make_greeting_script(session);
-  if (script.messages.size() > candidate.script.messages.size()) {
-    candidate.script = std::move(script);
-    deferred_candidates_.push_back(std::move(candidate));
-  }
 }
 
 void SessionSearch::add_less_likely_candidates() {
@@ -191,7 +188,7 @@ void SessionSearch::add_joined_candidates() {
     if (events_.crash_count == 0 && !contains_program_name(*session, events_.program_names))
       continue;
     for (Candidate& candidate : join_preceding_sessions(session, logged_sessions))
-      candidates_.emplace_back(std::move(candidate)).skips_timers = true;
+      candidates_.push_back(std::move(candidate));
   }
 }
 

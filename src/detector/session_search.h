@@ -46,8 +46,6 @@ class ExaminedSessions {
 // likely sessions into small analysis jobs, so that checks can run between them. No I/O.
 // It ends once every event is explained. A session that reaches a known bug may be left from an
 // earlier event, so the sessions with later input are examined too.
-// A replay cannot tell a tick from a timer that holds the request, and would wait for both. So only
-// the most likely session waits at once, and others that leave a timer running are repeated last.
 class SessionSearch {
  public:
   static constexpr std::size_t kMaxCrashSessionCount = 128;
@@ -55,13 +53,18 @@ class SessionSearch {
   static constexpr std::size_t kMaxCandidatesPerJob = 8;
   static constexpr std::size_t kLeadingSessionCount = 4;
 
+  SessionSearch(EventBatch events, ExaminedSessions& examined_sessions);
+
+  // Optional, before add_log. If one of these few sessions gives an alert, the log is not needed.
+  void add_suspects(std::vector<ObservedSession> sessions);
   // retained_sessions are the most likely ones of earlier copies of the log.
-  SessionSearch(EventBatch events, std::vector<ObservedSession> sessions,
-                ExaminedSessions& examined_sessions, SessionList retained_sessions = {});
+  void add_log(std::vector<ObservedSession> sessions, SessionList retained_sessions = {});
+  [[nodiscard]] bool has_log() const { return has_log_; }
 
   [[nodiscard]] bool is_finished() const { return candidates_.empty(); }
   // Removes the candidates of the next job.
   [[nodiscard]] std::vector<Candidate> take_candidates();
+  [[nodiscard]] std::size_t count_taken_candidates() const { return taken_candidate_count_; }
   // Limits the search to its current candidates.
   void drop_remaining_sessions() { remaining_sessions_.clear(); }
   [[nodiscard]] SessionList list_unexamined_sessions() const;
@@ -79,24 +82,27 @@ class SessionSearch {
   [[nodiscard]] std::size_t get_unexplained_count() const;
 
  private:
+  void add_sessions(const SessionList& sessions);
+  void update_candidates();
   void add_candidates(const SessionList& sessions,
                       const std::set<const ObservedSession*>& named = {});
   void add_joined_candidates();
-  void defer_candidate(Candidate candidate);
   void add_less_likely_candidates();
 
   EventBatch events_;
   ExaminedSessions& examined_sessions_;
   // See AnalysisResult::unconfirmed_indices. They stay unexamined for later searches.
   std::set<SessionKey> unconfirmed_sessions_;
+  std::set<SessionKey> suspect_keys_;  // They have had their candidates.
   std::deque<Candidate> candidates_;
-  std::deque<Candidate> deferred_candidates_;  // They follow once candidates_ is empty.
   std::size_t unexplained_count_;
+  std::size_t taken_candidate_count_ = 0;
   TimePoint earliest_known_bug_time_ = TimePoint::max();  // A session's last_input_time.
   SessionList leading_sessions_;
   // For join_preceding_sessions, which is tried once no single session has explained a crash.
   SessionList logged_sessions_;
   SessionList remaining_sessions_;  // The less likely ones, for a crash that is still unexplained.
+  bool has_log_ = false;
   bool has_found_violation_ = false;
   bool has_reproduced_crash_ = false;
   bool has_skipped_sessions_ = false;

@@ -15,7 +15,8 @@ class ShadowBudget {
   // Each call that returns true must be followed by one of finish_replay.
   [[nodiscard]] bool try_start_replay(TimePoint current_time) {
     spent_until_ = std::max(spent_until_, current_time - kBurstPeriod);
-    if (cpu_share_ <= 0 || spent_until_ > current_time || pending_count_ == kMaxPendingCount)
+    if (cpu_share_ <= 0 || pending_count_ == kMaxPendingCount ||
+        pending_count_ * kReservedDuration / cpu_share_ > current_time - spent_until_)
       return false;
     ++pending_count_;
     return true;
@@ -28,6 +29,8 @@ class ShadowBudget {
 
  private:
   static constexpr std::size_t kMaxPendingCount = 32;
+  // For each replay whose duration is not known yet. So a small share runs one at a time.
+  static constexpr Duration kReservedDuration = std::chrono::milliseconds(150);
   // The unused budget of this period accumulates.
   static constexpr Duration kBurstPeriod = std::chrono::seconds(10);
 

@@ -17,6 +17,7 @@ set(runtime_image ${CMAKE_CURRENT_BINARY_DIR}/runtime.bin)
 find_program(RUNTIME_COMPILER g++ REQUIRED)  # Clang cannot reserve a register on x86-64.
 add_custom_command(OUTPUT ${runtime_image}
   DEPENDS ${runtime_sources} ${runtime_script} linux/runtime/interface.h linux/runtime/support.h
+    ${PROJECT_SOURCE_DIR}/src/sandbox/linux/binary/allocator_layout.h
   COMMAND ${RUNTIME_COMPILER} -std=c++20 -Wall -Wextra -Werror -Wno-missing-field-initializers
     ${runtime_flags} -I${PROJECT_SOURCE_DIR}/src ${runtime_sources} -nostdlib -static -fuse-ld=bfd
     -Wl,--build-id=none,-T,${runtime_script} -o ${runtime_image})
@@ -25,5 +26,5 @@ tocsin_embed_image(generate_runtime_image ${runtime_image} execution_filter/runt
 file(GLOB_RECURSE linux_sources CONFIGURE_DEPENDS linux/*.cpp)
 list(REMOVE_ITEM linux_sources ${runtime_sources})
 tocsin_add_library(execution_filter_linux SOURCES ${linux_sources}
-  DEPENDS tocsin_call_policy tocsin_execution_filter tocsin_sandbox)
+  DEPENDS tocsin_call_policy tocsin_effects tocsin_execution_filter tocsin_sandbox)
 add_dependencies(tocsin_execution_filter_linux generate_runtime_image)

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "call_policy/call_policy.h"
+#include "common/hash.h"
 #include "execution_filter/execution_filter.pb.h"
 
 namespace tocsin {
@@ -29,6 +30,29 @@ Result<> check_text(std::string_view name, std::string_view text) {
   if (text.size() <= kMaxExecutionFilterTextBytes && is_printable_ascii(text)) return {};
   return make_error("execution filter {}=\"{}\" is not at most {} bytes of printable ASCII", name,
                     escape_bytes(text), kMaxExecutionFilterTextBytes);
+}
+
+void encode_effect_profile(const EffectProfile& profile, execution_wire::EffectProfile& message) {
+  message.set_type(static_cast<std::uint32_t>(profile.type));
+  message.set_site(profile.site);
+  message.mutable_values()->Assign(profile.values.begin(), profile.values.end());
+  message.mutable_earlier_subjects()->Assign(profile.earlier_subjects.begin(),
+                                             profile.earlier_subjects.end());
+  message.set_first_start_unix_ns(profile.first_start_unix_ns);
+  message.set_is_detector(profile.is_detector);
+}
+
+Result<EffectProfile> decode_effect_profile(const execution_wire::EffectProfile& message) {
+  const auto type = static_cast<ViolationType>(message.type());
+  if (!is_known_violation_type(message.type()) || !is_effect_type(type))
+    return make_error("effect check has unknown type={}", message.type());
+  TOCSIN_RETURN_IF_ERROR(check_text("site", message.site()));
+  return EffectProfile{type,
+                       message.site(),
+                       {message.values().begin(), message.values().end()},
+                       {message.earlier_subjects().begin(), message.earlier_subjects().end()},
+                       message.first_start_unix_ns(),
+                       message.is_detector()};
 }
 
 // Returns the variants that a check of this kind lets pass, or an empty string.
@@ -57,8 +81,8 @@ std::string_view describe_residual_variants(CheckKind kind) {
 
 std::string_view to_string(CheckKind kind) {
   static constexpr std::array kNames = {
-      "frame",    "stack-copies", "stack-stores", "heap-copies",    "heap-stores",
-      "transfer", "code-entry",   "code-data",    "code-overwrite", "critical-call"};
+      "frame",      "stack-copies", "stack-stores",   "heap-copies",   "heap-stores", "transfer",
+      "code-entry", "code-data",    "code-overwrite", "critical-call", "effect"};
   return kNames.at(static_cast<std::size_t>(kind) - 1);
 }
 
@@ -83,6 +107,7 @@ Bytes encode_execution_filter(const ExecutionFilter& filter) {
   }
   message.set_covers_bug(filter.covers_bug);
   message.set_limitation(filter.limitation);
+  if (filter.effect) encode_effect_profile(*filter.effect, *message.mutable_effect());
   if (has_call_check(filter)) {
     const auto& [leading, service, earlier, needs_trace, lacks_first_program] = filter.call_profile;
     execution_wire::CallProfile& profile = *message.mutable_call_profile();
@@ -106,7 +131,7 @@ Result<ExecutionFilter> decode_execution_filter(ByteView encoding) {
   ExecutionFilter filter{{}, message.covers_bug(), message.limitation()};
   for (const execution_wire::Check& check : message.checks()) {
     if (check.kind() < static_cast<std::uint32_t>(CheckKind::Frame) ||
-        check.kind() > static_cast<std::uint32_t>(CheckKind::CriticalCall)) {
+        check.kind() > static_cast<std::uint32_t>(CheckKind::Effect)) {
       return make_error("execution check has unknown kind={}", check.kind());
     }
     TOCSIN_RETURN_IF_ERROR(check_text("module", check.module()));
@@ -119,6 +144,10 @@ Result<ExecutionFilter> decode_execution_filter(ByteView encoding) {
   }
   if (filter.covers_bug && filter.checks.empty()) {
     return make_error("execution filter has covers_bug=true and check_count=0");
+  }
+  if (std::ranges::count(filter.checks, CheckKind::Effect, &ExecutionCheck::kind) > 0) {
+    TOCSIN_ASSIGN_OR_RETURN(effect, decode_effect_profile(message.effect()));
+    filter.effect = std::move(effect);
   }
   if (!has_call_check(filter)) return filter;
   const execution_wire::CallProfile& profile = message.call_profile();
@@ -163,6 +192,7 @@ std::string describe_execution_filter(const ExecutionFilter& filter) {
                                                      filter.limitation);
   std::set<std::string_view> residuals;
   for (const ExecutionCheck& check : filter.checks) {
+    if (check.kind == CheckKind::Effect) continue;  // Its class describes it.
     text += fmt::format("  {} check at {}\n", to_string(check.kind),
                         check.location.is_known() ? to_string(check.location) : "every execve");
     if (filter.covers_bug) residuals.insert(describe_residual_variants(check.kind));
@@ -171,6 +201,14 @@ std::string describe_execution_filter(const ExecutionFilter& filter) {
   for (const std::string_view residual : residuals)
     text += fmt::format("  not checked: {}\n", residual);
   return text;
+}
+
+// The check's hash tells its profile from those of other filters.
+ExecutionFilter make_effect_filter(EffectProfile profile) {
+  std::uint64_t hash = hash_values(hash_bytes(profile.site), profile.type);
+  for (const Bytes& value : profile.values) hash = hash_values(hash, hash_bytes(value));
+  return {
+      .checks = {{CheckKind::Effect, {}, hash}}, .covers_bug = true, .effect = std::move(profile)};
 }
 
 bool has_heap_check(const ExecutionFilterSet& set) {

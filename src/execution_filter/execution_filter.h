@@ -49,6 +49,9 @@ enum class CheckKind : std::uint8_t {
   // No execve runs a program that a client has chosen; see ExecGate. The bug's own calls have every
   // such function of the filter on their stack. A check without a module stands for any stack.
   CriticalCall,
+  // The class of ExecutionFilter::effect checks each of the service's processes. It has no
+  // location.
+  Effect,
 };
 
 // Identifies a function in a build in which it has another position.
@@ -77,6 +80,7 @@ struct ExecutionFilter {
   CallProfile call_profile;  // For CriticalCall.
   // By ExecutionCheck::code_hash. Linux only, and only for a function that is unique in its module.
   std::map<std::uint64_t, FunctionSignature> signatures;
+  std::optional<EffectProfile> effect{};  // Set if and only if there is an Effect check.
 
   // False for a filter that version 0.3.0 stored.
   [[nodiscard]] bool is_derived() const { return covers_bug || !limitation.empty(); }
@@ -124,6 +128,8 @@ struct ExecutionFilterHit {
 
 // Returns lines of printable ASCII: the coverage, and one line for each check.
 [[nodiscard]] std::string describe_execution_filter(const ExecutionFilter& filter);
+
+[[nodiscard]] ExecutionFilter make_effect_filter(EffectProfile profile);
 
 [[nodiscard]] bool has_heap_check(const ExecutionFilterSet& set);
 

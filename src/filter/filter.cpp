@@ -137,8 +137,7 @@ Bytes encode_filter(const Filter& filter) {
 Result<Filter> decode_filter(ByteView encoding) {
   TOCSIN_ASSIGN_OR_RETURN(message, parse_versioned_message<proto::Filter>(
                                        "filter", encoding, kMaxEncodedFilterBytes, kFilterVersion));
-  if (message.violation_type() < static_cast<std::uint32_t>(ViolationType::ExecutionControl) ||
-      message.violation_type() > static_cast<std::uint32_t>(ViolationType::BufferOverflow)) {
+  if (!is_known_violation_type(message.violation_type())) {
     return make_error("filter has unknown violation_type={}", message.violation_type());
   }
   Filter filter{static_cast<ViolationType>(message.violation_type()), message.code_location(),

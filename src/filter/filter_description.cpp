@@ -91,6 +91,7 @@ std::string describe_filter(const Filter& filter) {
     text += fmt::format("first corrupting write at {}\n", filter.write_location);
   }
   if (filter.execution.is_derived()) text += describe_execution_filter(filter.execution);
+  if (filter.execution.effect) return text;
   if (!filter.specific) return text + "screens all input\n";
   return text + (filter.can_block ? "blocks" : "screens") +
          describe_specific_filter(*filter.specific) + "screens all other input\n";

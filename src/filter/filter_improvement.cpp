@@ -22,6 +22,8 @@ ExecutionFilter combine_execution_filters(ExecutionFilter current,
   if (!current.covers_bug)
     return candidate.covers_bug || !current.is_derived() ? candidate : current;
   if (!candidate.covers_bug) return current;
+  // A sender chooses the input of a later proof, so that must not widen what the check permits.
+  if (current.effect) return current;
   const auto has_check = [](const ExecutionFilter& filter, const ExecutionCheck& check) {
     return std::ranges::any_of(filter.checks, [&](const ExecutionCheck& other) {
       const bool is_branch =

@@ -8,6 +8,6 @@ add_library(llhttp STATIC ${llhttp_sources})
 target_include_directories(llhttp SYSTEM PUBLIC ${LLHTTP_INCLUDE_DIRECTORY})
 
 tocsin_add_library(guard
-  DEPENDS tocsin_binding tocsin_screening_protocol tocsin_platform tocsin_tls tocsin_filter llhttp
+  DEPENDS tocsin_binding tocsin_screening_policy tocsin_screening_protocol tocsin_platform tocsin_tls tocsin_filter llhttp
     $<$<PLATFORM_ID:Linux>:mnl> $<$<PLATFORM_ID:Linux>:netfilter_queue>)
 tocsin_add_executable(tocsin-guard SOURCES main.cpp DEPENDS tocsin_guard)

@@ -14,8 +14,9 @@ constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(100);
 std::vector<ListenerSettings> list_ports(const Command& command) {
   std::vector<ListenerSettings> ports;
   for (const guard_wire::Route& route : command.routes())
-    ports.push_back(
-        {route.is_udp() ? Protocol::Udp : Protocol::Tcp, decode_message(route.backend())});
+    ports.push_back({.protocol = route.is_udp() ? Protocol::Udp : Protocol::Tcp,
+                     .listen = decode_message(route.backend()),
+                     .uses_tls = route.uses_tls()});
   return ports;
 }
 
@@ -71,6 +72,17 @@ Result<> install_filter(ServiceContext& service, const guard_wire::FilterEntry& 
   return {};
 }
 
+std::vector<ObservedSession> query_sessions(ServiceContext& service, const Command& command) {
+  const auto& kernel_path = service.kernel_path;
+  if (!command.selects_suspects()) {
+    return kernel_path != nullptr ? kernel_path->get_recent_sessions()
+                                  : service.log.get_recent_sessions(get_current_time());
+  }
+  const std::vector<Bytes> hints(command.suspect_hints().begin(), command.suspect_hints().end());
+  return kernel_path != nullptr ? kernel_path->get_suspect_sessions(hints)
+                                : service.log.get_suspect_sessions(hints, get_current_time());
+}
+
 Result<> execute_service_command(ServiceContext& service, const Command& command,
                                  Response& response) {
   switch (command.action_case()) {
@@ -86,7 +98,7 @@ Result<> execute_service_command(ServiceContext& service, const Command& command
       return {};
     case Command::kScreeningPolicy: {
       const guard_wire::ScreeningPolicy& policy = command.screening_policy();
-      service.screening.set_policy(
+      service.screening.set_coverage(
           {policy.is_covered(), policy.is_checked(), policy.has_live_hit()});
       return {};
     }
@@ -99,10 +111,7 @@ Result<> execute_service_command(ServiceContext& service, const Command& command
                                       decode_message(command.verdict()));
       return {};
     case Command::kQuerySessions:
-      encode_messages(service.kernel_path != nullptr
-                          ? service.kernel_path->get_recent_sessions()
-                          : service.log.get_recent_sessions(get_current_time()),
-                      response.mutable_sessions());
+      encode_messages(query_sessions(service, command), response.mutable_sessions());
       return {};
     case Command::kQueryFilterHits:
       encode_messages(service.blocks.get_filter_hits(), response.mutable_filter_hits());

@@ -20,8 +20,7 @@ constexpr std::array<std::string_view, 2> kDataPathNames = {"proxy", "kernel"};
 constexpr std::array<std::string_view, 2> kModeNames = {"enforce", "observe"};
 constexpr std::array<std::string_view, 2> kPolicyNames = {"hold", "screen"};
 constexpr std::array<std::string_view, 3> kSkipNames = {"never", "overload", "clean-clients"};
-constexpr std::array<std::string_view, 4> kClientAddressNames = {"none", "proxy-v1", "proxy-v2",
-                                                                 "transparent"};
+constexpr std::array<std::string_view, 3> kClientAddressNames = {"none", "proxy-v1", "proxy-v2"};
 
 template <typename Enumeration>
 Result<Enumeration> parse_name(std::string_view name, Names names) {
@@ -90,7 +89,7 @@ Result<> validate_listener(const GuardServiceSettings& settings, const ListenerS
       settings.allow.empty()) {
     return make_error(
         "listen=\"{}\" serves remote clients, which the service would see as local: set `allow` "
-        "to the client networks, or `client_address` to proxy-v1, proxy-v2 or transparent",
+        "to the client networks, `client_address` to proxy-v1 or proxy-v2, or data_path=\"kernel\"",
         to_string(listener.listen));
   }
   return {};

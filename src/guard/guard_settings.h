@@ -47,7 +47,7 @@ enum class GatePolicy : std::uint8_t { Hold, Screen };
 enum class ScreeningSkip : std::uint8_t { Never, Overload, CleanClients };
 
 // How the service learns the client's address. The PROXY protocol is for TCP only.
-enum class ClientAddressMode : std::uint8_t { None, ProxyV1, ProxyV2, Transparent };
+enum class ClientAddressMode : std::uint8_t { None, ProxyV1, ProxyV2 };
 
 // A frame is `offset + width + value + adjustment` bytes long, where `value` is the unsigned
 // integer of `width` bytes at `offset`. A length that counts its own header needs
@@ -136,7 +136,7 @@ Result<GuardMode> parse_guard_mode(std::string_view name);    // enforce observe
 Result<GatePolicy> parse_gate_policy(std::string_view name);  // hold screen
 // never overload clean-clients
 Result<ScreeningSkip> parse_screening_skip(std::string_view name);
-// none proxy-v1 proxy-v2 transparent
+// none proxy-v1 proxy-v2
 Result<ClientAddressMode> parse_client_address_mode(std::string_view name);
 
 std::string_view to_string(DataPath data_path);

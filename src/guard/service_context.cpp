@@ -25,7 +25,7 @@ ServiceContext::ServiceContext(const GuardResources& shared_resources,
                 {[this](const BugId& bug_id, const SocketAddress& client, ByteView input) {
                    report_block(bug_id, client, input, true);
                  },
-                 [this] { return resources.get_session_limit(*this); }}),
+                 [this] { return kernel_path; }}),
       shadow_generator_(generate_random_uint64()),
       shadow_limiter_(kMaxShadowBytesPerSecond) {}
 
@@ -58,7 +58,7 @@ void ServiceContext::report_block(const BugId& bug_id, const SocketAddress& clie
   const bool is_forwarded = settings.mode == GuardMode::Observe;
   ++(is_forwarded ? counters.would_block_count : counters.blocked_count);
   last_block_time = get_current_time();
-  screening.record_block(client.address(), is_screened);
+  screening.record_block(client.address());
   const auto event = blocks.record_block({.bug_id = bug_id,
                                           .client = to_endpoint(client),
                                           .time_unix_ns = get_unix_time_ns(),
@@ -85,11 +85,6 @@ void ServiceContext::send_block_event(const BlockEvent& event) {
 }
 
 bool ServiceContext::is_client_allowed(const asio::ip::address& client) const {
-  // A transparent connection cannot change its address family.
-  if (settings.client_address == ClientAddressMode::Transparent && backend &&
-      backend->address().is_v6() && client.is_v4()) {
-    return false;
-  }
   return settings.allow.empty() || contains_address(settings.allow, client);
 }
 

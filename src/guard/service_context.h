@@ -11,7 +11,6 @@
 #include "guard/kernel/kernel_path.h"
 #include "guard/proxy/route_selection.h"
 #include "guard/proxy/session_capacity.h"
-#include "guard/proxy/source_port_pool.h"
 #include "guard/proxy/worker_threads.h"
 #include "guard/screening/screening_pipeline.h"
 #include "platform/event_loop.h"
@@ -33,7 +32,6 @@ struct GuardResources {
   std::function<std::size_t(const ServiceContext&)> get_session_limit;
   SplicePipe& splice_pipe;
   WorkerThreads& workers;
-  SourcePortPool& source_ports;
 };
 
 // The state of one guarded service, and what its sessions need from the process.

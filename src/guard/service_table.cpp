@@ -125,8 +125,7 @@ ServiceTable::ServiceTable(EventLoop& loop, AgentChannel& agent)
                  {transfer_buffer_.get(), kTransferBufferBytes},
                  [this](const ServiceContext& service) { return compute_session_limit(service); },
                  splice_pipe_,
-                 workers_,
-                 source_ports_},
+                 workers_},
       descriptor_limit_(get_descriptor_limit()) {}
 
 Result<> ServiceTable::apply_configuration(const std::vector<GuardServiceSettings>& configuration,
@@ -140,9 +139,6 @@ Result<> ServiceTable::apply_configuration(const std::vector<GuardServiceSetting
     if (settings.data_path == DataPath::Kernel) {
       if (kHasKernelPath) continue;
       return make_error("service \"{}\": data_path=\"kernel\" needs Linux", settings.name);
-    }
-    if (settings.client_address == ClientAddressMode::Transparent) {
-      TOCSIN_RETURN_IF_ERROR(check_transparent_permission());
     }
     if (!settings.tls) continue;
     // A context holds the key of the session tickets that it has issued.

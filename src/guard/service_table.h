@@ -63,7 +63,6 @@ class ServiceTable {
   std::unique_ptr<char[]> transfer_buffer_;
   SplicePipe splice_pipe_;
   WorkerThreads workers_;
-  SourcePortPool source_ports_;
   GuardResources resources_;
   std::size_t descriptor_limit_;
   std::map<std::string, Service> services_;

@@ -17,6 +17,7 @@ using StatusSource = std::function<Result<nlohmann::json>()>;
 [[nodiscard]] std::string format_metrics(const StatusSource& get_status);
 
 // Serves GET /metrics until SIGINT or SIGTERM.
-[[nodiscard]] Result<> serve_metrics(const Endpoint& listen_endpoint, StatusSource get_status);
+[[nodiscard]] Result<> serve_metrics(const Endpoint& listen_endpoint,
+                                     const StatusSource& get_status);
 
 }  // namespace tocsin

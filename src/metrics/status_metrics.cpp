@@ -21,9 +21,15 @@ struct MetricDefinition {
 constexpr auto kUpMetrics =
     std::to_array<MetricDefinition>({{"up", "", "1 if the agent answers."}});
 
+constexpr auto kHostInfoMetrics = std::to_array<MetricDefinition>(
+    {{"host_info", "", "Always 1. The labels name the host, its site and its version."}});
+constexpr auto kServiceInfoMetrics = std::to_array<MetricDefinition>(
+    {{"service_info", "", "Always 1. The labels name the service's mode and data path."}});
+
 constexpr auto kHostMetrics = std::to_array<MetricDefinition>({
     {"serving", "/serving", "1 if every service is being served."},
     {"warnings", "/warnings", "Conditions that need an operator."},
+    {"unprotected_listeners", "/unprotected_listener_count", "Listening ports of no service."},
     {"directives", "/directives", "Unexpired directives for this host's site."},
     {"peers", "/peer_count", "Connected peers."},
     {"roster_version", "/roster_version", "Version of the roster in use."},
@@ -39,6 +45,7 @@ constexpr auto kHostMetrics = std::to_array<MetricDefinition>({
 
 constexpr auto kServiceMetrics = std::to_array<MetricDefinition>({
     {"service_serving", "/serving", "1 if client input can reach the service."},
+    {"service_reached", "/reached", "1 from an exploit's arrival until it is acknowledged."},
     {"service_running", "/running", "1 if the live service is running."},
     {"service_can_verify", "/can_verify", "1 if alerts for the service can be checked."},
     {"filters", "/filter_count", "Saved filters."},
@@ -97,6 +104,12 @@ void add_samples(FamiliesByName& families, std::span<const MetricDefinition> def
   }
 }
 
+Labels select_labels(const json& object, std::initializer_list<const char*> keys) {
+  Labels labels;
+  for (const char* key : keys) labels.push_back({key, object.value(key, "")});
+  return labels;
+}
+
 }  // namespace
 
 std::vector<prometheus::MetricFamily> convert_status_to_metrics(const Result<json>& status) {
@@ -104,9 +117,14 @@ std::vector<prometheus::MetricFamily> convert_status_to_metrics(const Result<jso
   FamiliesByName families;
   add_samples(families, kUpMetrics, status.has_value());
   add_samples(families, kHostMetrics, host);
+  if (status)
+    add_samples(families, kHostInfoMetrics, 1, select_labels(host, {"host", "site", "version"}));
   for (const json& service : host.value("services", json::array())) {
     const std::string name = service.value("name", "");
     add_samples(families, kServiceMetrics, service, {{"service", name}});
+    Labels labels = select_labels(service, {"mode", "data_path"});
+    labels.push_back({"service", name});
+    add_samples(families, kServiceInfoMetrics, 1, labels);
     const json jobs = service.value("sandbox_jobs", json::object());
     for (const auto& job : jobs.items()) {
       add_samples(families, kSandboxJobMetrics, job.value(),

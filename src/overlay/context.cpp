@@ -1,5 +1,7 @@
 #include "overlay/context.h"
 
+#include "overlay/wan/datagrams.h"
+
 namespace tocsin::overlay {
 
 using namespace std::chrono_literals;
@@ -138,10 +140,11 @@ std::optional<Record> Context::load_record(LogKind log, std::uint64_t sequence) 
 
 void Context::sign_record(LogKind log, Record& record) {
   if (!record.signature.empty()) return;
-  record.signature = logs[log].find_record(record.sequence).value().signature;
+  const std::uint64_t sequence = record.sequence & ~wan::kCompressedSequenceBit;
+  record.signature = logs[log].find_record(sequence).value().signature;
   if (!record.signature.empty()) return;
   record.signature = network.sign_statement(encode_statement(record));
-  logs[log].set_signature(record.sequence, record.signature);
+  logs[log].set_signature(sequence, record.signature);
 }
 
 void Context::send_message(const Peer& peer, const Message& message) {

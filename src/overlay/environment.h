@@ -45,6 +45,12 @@ class NetworkEnvironment {
   [[nodiscard]] virtual bool verify_statement(HostIndex signer, ByteView statement,
                                               ByteView signature) = 0;
 
+  // At least 16 bytes that only this host and `peer` can compute. Absent if they share no key.
+  [[nodiscard]] virtual std::optional<Bytes> compute_peer_mac(HostIndex /*peer*/,
+                                                              ByteView /*message*/) {
+    return std::nullopt;
+  }
+
   // Requests Node::handle_timer at `deadline`, and cancels the previous request.
   virtual void set_timer(TimePoint deadline) = 0;
 };
@@ -90,9 +96,15 @@ class HostEnvironment {
   // it then calls Node::set_directives.
   virtual bool offer_directive(ByteView /*encoding*/) { return false; }
 
+  // Offers untrusted bytes. Returns whether they are an authorised test alert that is new to this
+  // host. The Node then forwards it.
+  virtual bool offer_test_alert(ByteView /*encoding*/) { return false; }
+
   // This host's answer to a fleet query. It omits details to stay within `max_bytes`. Bytes past
   // kMaxReportBytes are not sent.
-  [[nodiscard]] virtual Bytes get_self_report(std::size_t /*max_bytes*/) { return {}; }
+  [[nodiscard]] virtual Bytes get_self_report(std::size_t /*max_bytes*/, ReportDetail /*detail*/) {
+    return {};
+  }
   // Whether the operator has exempted the queries of `host` from the WAN budget.
   [[nodiscard]] virtual bool is_authorised_querier(HostIndex /*host*/) { return false; }
 };

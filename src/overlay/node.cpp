@@ -5,9 +5,11 @@
 #include <utility>
 
 #include "overlay/directive_exchange.h"
-#include "overlay/fleet_query.h"
+#include "overlay/documents/document_exchange.h"
+#include "overlay/fleet_query/fleet_query.h"
 #include "overlay/flood/log_receiver.h"
 #include "overlay/lease/lease.h"
+#include "overlay/test_alert_flood.h"
 #include "overlay/topology/roster_downloader.h"
 #include "overlay/topology/roster_uploader.h"
 #include "overlay/topology/topology.h"
@@ -28,6 +30,7 @@ class Node::Components {
       : context(std::move(initial_context)),
         checks(context,
                {.on_covered = [this](const Record& record) { router.relay_covered_record(record); },
+                .on_unchecked_forward = std::bind_front(&Components::forward_unchecked_alert, this),
                 .on_progress = [this] { handle_check_progress(); }}) {}
 
   // Runs `handle_event`, then the components that are due, and sets the timer.
@@ -35,10 +38,10 @@ class Node::Components {
   void process_event(TimePoint current_time, const Handler& handle_event) {
     context.current_time = current_time;
     handle_event();
-    const auto components =
-        std::to_array<Component*>({&directives, &checks, &relay, &receiver, &sender,
-                                   &wan.downloader, &wan.spreader, &wan.reconciler, &wan.summaries,
-                                   &roster, &roster_uploader, &query, &lease, &topology, &links});
+    const auto components = std::to_array<Component*>(
+        {&directives, &checks, &relay, &receiver, &sender, &wan.downloader, &wan.broadcaster,
+         &wan.reconciler, &wan.summaries, &wan.stripes, &tests, &roster, &roster_uploader,
+         &documents, &query.querier, &query.server, &lease, &topology, &links});
     while (std::any_of(components.begin(), components.end(), std::mem_fn(&Component::run_if_due))) {
     }
     TimePoint deadline = kNever;
@@ -80,7 +83,9 @@ class Node::Components {
   void handle_datagram(std::optional<HostIndex> sender, ByteView payload) {
     if (sender && DirectiveExchange::is_own_datagram(payload))
       return directives.handle_datagram(*sender, payload);
-    if (sender && FleetQuery::is_own_datagram(payload))
+    if (sender && DocumentExchange::is_own_datagram(payload))
+      return documents.handle_datagram(*sender, payload);
+    if (sender && fleet_query::is_query_datagram(payload))
       return query.handle_datagram(*sender, payload);
     if (wan::is_wan_datagram(payload)) return wan.handle_datagram(sender, payload);
     if (lease::is_lease_datagram(payload) && lease.handle_datagram(sender, payload)) return;
@@ -88,11 +93,26 @@ class Node::Components {
   }
 
   void publish_record(const Record& record, bool is_origin) {
-    if (!context.logs.verified.contains_key(compute_claim_key(record.claim)))
-      catch_up_monitor.record_new_bug();
-    if (router.publish_record(record)) {
-      wan.spread_newest_record(LogKind::Verified, record.encoded_alert, is_origin);
-    }
+    const bool is_new_bug = !context.logs.verified.contains_key(compute_claim_key(record.claim));
+    if (is_new_bug) catch_up_monitor.record_new_bug();
+    if (!router.publish_record(record)) return;
+    auto role = wan::SpreadRole::Other;
+    if (record.is_in_origin_site && is_new_bug) role = wan::SpreadRole::OriginSite;
+    if (is_origin) role = wan::SpreadRole::Origin;
+    wan.spread_newest_record(LogKind::Verified, record.encoded_alert, role);
+    if (is_new_bug) wan.stripes.handle_new_bug(record.encoded_alert, is_origin);
+  }
+
+  void forward_unchecked_alert(const Record& source, HostIndex excluded_peer) {
+    const Record record{
+        .sequence = 1,
+        .alert_id = source.alert_id,
+        .claim = source.claim,
+        .encoded_alert = compress_alert(source.encoded_alert).value_or(source.encoded_alert),
+        .is_in_origin_site = source.is_in_origin_site};
+    if (record.encoded_alert.size() > context.settings.max_wan_push_bytes) return;
+    wan.broadcaster.spread_unchecked_alert(record, excluded_peer);
+    sender.push_unchecked_alert(record, excluded_peer);
   }
 
   void reject_peer(Peer& peer) {
@@ -154,7 +174,6 @@ class Node::Components {
 
   void replace_membership(std::shared_ptr<const Membership> membership, HostIndex self,
                           const std::vector<HostIndex>& connected_peers) {
-    query.finish_query();
     const auto previous_membership = std::exchange(context.membership, std::move(membership));
     const PeerTable previous_peers = std::exchange(context.peers, {});
     context.self = self;
@@ -172,8 +191,8 @@ class Node::Components {
     }
     topology.reset_candidates();
     links.broadcast_hello();
-    roster.handle_membership_change();
-    roster_uploader.handle_membership_change();
+    roster.handle_membership_change(*previous_membership);
+    roster_uploader.handle_membership_change(*previous_membership);
     wan.handle_membership_change(*previous_membership);
     lease.handle_membership_change();
   }
@@ -185,17 +204,22 @@ class Node::Components {
   CheckScheduler checks;
   LogSender sender{context};
   RelayQueue relay{context, sender, [this](const Bytes& encoded_alert) {
-                     wan.spread_newest_record(LogKind::Relayed, encoded_alert);
+                     wan.spread_newest_record(LogKind::Relayed, encoded_alert,
+                                              wan::SpreadRole::Other);
                    }};
   AlertRouter router{context, checks, relay, sender};
   LogReceiver receiver{context, router, checks};
   RosterDownloader roster{context};
   RosterUploader roster_uploader{context, links};
-  wan::WanOverlay wan{context, router, checks};
+  wan::WanOverlay wan{context, router, checks, [this](HostIndex peer, const TestAlert& alert) {
+                        tests.handle_alert(peer, alert);
+                      }};
+  TestAlertFlood tests{context, wan.broadcaster};
   lease::CatchUpMonitor catch_up_monitor{context, links, checks, wan};
   lease::Lease lease{context, catch_up_monitor};
   DirectiveExchange directives{context};
-  FleetQuery query{context};
+  DocumentExchange documents{context};
+  fleet_query::FleetQuery query{context};
 
  private:
   Result<> dispatch_message(Peer& peer, ByteView encoding) {
@@ -214,7 +238,13 @@ class Node::Components {
     if (const auto* request = std::get_if<FetchRequest>(&message)) {
       return sender.handle_fetch_request(peer, *request);
     }
-    if (auto* hello = std::get_if<Hello>(&message)) {
+    if (auto* unchecked = std::get_if<UncheckedAlert>(&message)) {
+      if (!context.settings.is_flooding_enabled || peer.interest < Interest::Repair) return {};
+      return router.route_unchecked_alert(peer.index, std::move(unchecked->record));
+    }
+    if (const auto* test_alert = std::get_if<TestAlert>(&message)) {
+      tests.handle_alert(peer.index, *test_alert);
+    } else if (auto* hello = std::get_if<Hello>(&message)) {
       handle_hello(peer, std::move(*hello));
     } else if (const auto* state = std::get_if<LinkState>(&message)) {
       links.handle_link_state(peer, *state);
@@ -263,6 +293,7 @@ class Node::Components {
       sender.handle_link_ready(peer);
       lease.handle_link_ready(peer.index);
       directives.handle_link_ready(peer.index);
+      documents.handle_link_ready(peer.index);
     }
     links.handle_hello(peer, std::move(hello));
     roster.handle_hello(peer);
@@ -295,13 +326,18 @@ void Node::start(std::vector<ServiceBuild> services,
   });
 }
 
-void Node::set_services(std::vector<ServiceBuild> services, TimePoint current_time) {
+void Node::set_services(std::vector<ServiceBuild> services, TimePoint current_time,
+                        std::string_view extended_service) {
   Components& node = *components_;
   node.process_event(current_time, [&] {
     const std::size_t previous_count = node.context.services.size();
+    const LocalService* const extended = node.context.find_service(extended_service);
+    const bool stays_open = extended != nullptr && extended->is_open;
     const bool has_new_build = node.replace_services(std::move(services));
+    for (LocalService& service : node.context.services)
+      service.is_open |= stays_open && service.build.service == extended_service;
     if (has_new_build || node.context.services.size() != previous_count) {
-      node.lease.handle_service_change(has_new_build);
+      node.lease.handle_service_change(has_new_build && !stays_open);
       node.fetch_alerts_again();
     }
     if (has_new_build) node.links.set_start_time(current_time);
@@ -331,6 +367,15 @@ void Node::set_membership(std::shared_ptr<const Membership> membership, HostInde
 void Node::set_directives(std::vector<Bytes> encodings, TimePoint current_time) {
   components_->process_event(current_time,
                              [&] { components_->directives.set_directives(std::move(encodings)); });
+}
+
+void Node::announce_documents(DocumentStore& store, bool is_origin, TimePoint current_time) {
+  components_->process_event(current_time,
+                             [&] { components_->documents.announce_documents(store, is_origin); });
+}
+
+void Node::offer_documents(HostIndex host, TimePoint current_time) {
+  components_->process_event(current_time, [&] { components_->documents.offer_documents(host); });
 }
 
 void Node::handle_connected(HostIndex peer, TimePoint current_time) {
@@ -381,8 +426,11 @@ void Node::publish_alert(const Claim& claim, Bytes encoded_alert, TimePoint curr
   node.process_event(current_time, [&] {
     node.sender.include_other_builds(compute_service_keys(claim.service, claim.build_id));
     const AlertId alert_id = compute_alert_id(encoded_alert);
-    node.publish_record(
-        {.alert_id = alert_id, .claim = claim, .encoded_alert = std::move(encoded_alert)}, true);
+    node.publish_record({.alert_id = alert_id,
+                         .claim = claim,
+                         .encoded_alert = std::move(encoded_alert),
+                         .is_in_origin_site = true},
+                        true);
   });
 }
 
@@ -393,11 +441,17 @@ void Node::handle_filter_enforced(const Claim& claim, TimePoint current_time) {
   });
 }
 
-Result<> Node::start_fleet_query(const std::vector<HostIndex>& hosts, Duration timeout,
-                                 FleetQueryHandler handler, TimePoint current_time) {
+void Node::publish_test_alert(Bytes encoding, TimePoint current_time) {
+  components_->process_event(current_time,
+                             [&] { components_->tests.publish_alert({std::move(encoding)}); });
+}
+
+Result<> Node::start_fleet_query(const std::vector<HostIndex>& hosts, ReportDetail detail,
+                                 Duration timeout, FleetQueryHandler handler,
+                                 TimePoint current_time) {
   Result<> result;
   components_->process_event(current_time, [&] {
-    result = components_->query.start_query(hosts, timeout, std::move(handler));
+    result = components_->query.querier.start_query(hosts, detail, timeout, std::move(handler));
   });
   return result;
 }

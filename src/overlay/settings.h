@@ -19,14 +19,15 @@ struct Settings {
   std::size_t cohort_link_count = 6;
   // Checks of one service that may overlap when earlier ones are slow.
   std::size_t max_concurrent_check_count = 3;
-  // A larger alert is announced to peers in other sites, which fetch it if they need it.
+  // An alert that is larger after compression is not pushed. It crosses the WAN in stripes, and
+  // peers fetch it if they still need it.
   std::size_t max_wan_push_bytes = std::size_t{32} << 10;
   // False suppresses all alert traffic and keeps the lease: the control in an experiment.
   bool is_flooding_enabled = true;
-  // Also relays an alert before it is checked. With 50 ms checks and no hostile peers it shortens
-  // the flood. It is off because every host then checks every origin's forgery. Turn it on only
-  // where checks are slow and peers are trusted. See journal/overlay-flooding.md.
-  bool forwards_before_verifying = false;
+  // Passes an alert on while its check is slow, and checks what peers pass on in that way. False
+  // saves the few checks that forgers can then waste, but puts one check into every hop. See
+  // journal/forwarding-order.md.
+  bool forwards_before_verifying = true;
 
   bool operator==(const Settings&) const = default;
 };

@@ -42,6 +42,7 @@ struct Counters {
 struct NodeStatus {
   LeaseState lease_state = LeaseState::NoQuorum;
   TimePoint lease_deadline;
+  Duration agent_delay{};  // The longest delay of the lease's timer in about the last 3 s.
   std::vector<std::string> overdue_services;  // Still closed long after contact with the fleet.
   std::uint8_t epoch = 0;                     // How often the committee of witnesses was replaced.
   bool is_handover_overdue = false;           // Only the previous committee has given a quorum.

@@ -52,4 +52,7 @@ struct VerifiedAlert {
 // What the filters of the running build do with an alert's session.
 enum class Coverage : std::uint8_t { None, Screened, Blocked };
 
+// Of a self-report. A summary omits what differs between hosts that are in the same state.
+enum class ReportDetail : std::uint8_t { Full, Summary };
+
 }  // namespace tocsin::overlay

@@ -45,21 +45,13 @@ using SocketResult = tl::expected<T, SocketError>;
 // `peer` is null for a listener from listen_local_socket.
 [[nodiscard]] SocketResult<FileDescriptor> accept_client(int listener, SocketAddress* peer);
 
-// Starts to connect; a TCP socket becomes writable when that ends. With transparent_source the
-// socket takes that address even if it is not local, which needs CAP_NET_RAW. The supervisor then
-// shows the service public_address as the one that this source connected to.
-[[nodiscard]] Result<FileDescriptor> start_connect(
-    Protocol protocol, const SocketAddress& destination,
-    const std::optional<asio::ip::address>& transparent_source = std::nullopt,
-    const std::optional<asio::ip::address>& public_address = std::nullopt);
+// Starts to connect; a TCP socket becomes writable when that ends.
+[[nodiscard]] Result<FileDescriptor> start_connect(Protocol protocol,
+                                                   const SocketAddress& destination);
 
 // Opens an unconnected UDP socket, with a listener's receive buffer. Port 0 selects an ephemeral
-// one. is_transparent is as for start_connect.
-[[nodiscard]] Result<FileDescriptor> open_datagram_socket(const SocketAddress& source,
-                                                          bool is_transparent = false);
-
-// Fails if this process may not use transparent_source.
-[[nodiscard]] Result<> check_transparent_permission();
+// one.
+[[nodiscard]] Result<FileDescriptor> open_datagram_socket(const SocketAddress& source);
 
 // The most descriptors that this process can have open.
 [[nodiscard]] std::size_t get_descriptor_limit();
@@ -72,6 +64,9 @@ using SocketResult = tl::expected<T, SocketError>;
 // A length of 0 is the end of a TCP stream, or an empty datagram.
 [[nodiscard]] SocketResult<std::size_t> receive_some(int descriptor, std::span<char> buffer);
 [[nodiscard]] SocketResult<std::size_t> send_some(int descriptor, ByteView data);
+// Returns TCP's urgent byte if all data before it has been read.
+[[nodiscard]] std::optional<char> receive_urgent_byte(int descriptor);
+[[nodiscard]] SocketResult<std::size_t> send_urgent_byte(int descriptor, char byte);
 [[nodiscard]] SocketResult<std::size_t> receive_datagram(int descriptor, std::span<char> buffer,
                                                          SocketAddress& source);
 [[nodiscard]] SocketResult<std::size_t> send_datagram(int descriptor, ByteView data,

@@ -1,10 +1,8 @@
 #pragma once
 
-#include <algorithm>
 #include <atomic>
 #include <cstdint>
 #include <memory>
-#include <span>
 
 #include "common/result.h"
 #include "platform/file_descriptor.h"
@@ -36,22 +34,6 @@ class SharedFlag {
   // Clears the flag as the kernel does after set_until_exit.
   void mark_owner_ended() { value_->store(kOwnerEndedBit); }
   [[nodiscard]] bool has_owner_ended() const { return (value_->load() & kOwnerEndedBit) != 0; }
-  // The flag carries a short list of socket inode numbers, none of them 0. Excess ones are omitted.
-  // A number that stays in the list keeps its slot, so a concurrent reader always finds it.
-  void set_socket_inodes(std::span<const std::uint32_t> inodes) {
-    const auto slots = get_inode_slots();
-    for (auto& slot : slots) {
-      if (std::ranges::count(inodes, slot.load()) == 0) slot = 0;
-    }
-    for (const std::uint32_t inode : inodes) {
-      const auto slot = std::find(slots.begin(), slots.end(), 0U);
-      if (slot != slots.end() && !has_socket_inode(inode)) *slot = inode;
-    }
-  }
-  [[nodiscard]] bool has_socket_inode(std::uint32_t inode) const {
-    return inode != 0 &&
-           std::ranges::any_of(get_inode_slots(), [&](const auto& slot) { return slot == inode; });
-  }
   [[nodiscard]] const std::shared_ptr<const FileDescriptor>& get_descriptor() const {
     return descriptor_;
   }
@@ -59,16 +41,12 @@ class SharedFlag {
  private:
   static constexpr std::uint32_t kValueMask = 0x3fffffff;      // FUTEX_TID_MASK.
   static constexpr std::uint32_t kOwnerEndedBit = 0x40000000;  // FUTEX_OWNER_DIED.
-  static constexpr std::size_t kInodeSlotCount = 63;
-  static constexpr std::size_t kFlagBytes = (1 + kInodeSlotCount) * sizeof(std::uint32_t);
+  static constexpr std::size_t kFlagBytes = sizeof(std::uint32_t);
 
   SharedFlag(FileDescriptor descriptor, void* mapping)
       : descriptor_(std::make_shared<FileDescriptor>(std::move(descriptor))),
         value_(static_cast<std::atomic<std::uint32_t>*>(mapping)) {}
   static Result<std::shared_ptr<SharedFlag>> map_file(FileDescriptor descriptor, int protection);
-  [[nodiscard]] std::span<std::atomic<std::uint32_t>> get_inode_slots() const {
-    return {value_ + 1, kInodeSlotCount};
-  }
 
   std::shared_ptr<const FileDescriptor> descriptor_;
   std::atomic<std::uint32_t>* value_;

@@ -41,11 +41,6 @@ struct ReceiveBufferUsage {
 [[nodiscard]] bool is_tcp_handshake_pending(int diagnostics_socket, const sockaddr* local,
                                             const sockaddr* remote);
 
-// The inode number of the TCP socket at `local` whose peer is `remote`. 0 if no process of this
-// network namespace has it open.
-[[nodiscard]] std::uint32_t query_tcp_socket_inode(int diagnostics_socket, const sockaddr* local,
-                                                   const sockaddr* remote);
-
 // The length of the receive queue of the TCP socket at `server` whose peer is `client`, or 0.
 [[nodiscard]] std::size_t count_unread_tcp_bytes(int diagnostics_socket, const sockaddr* server,
                                                  const sockaddr* client);

@@ -63,12 +63,17 @@ Json encode_timeline(const std::vector<double>& infection_times_ms,
   }
   std::sort(changes.begin(), changes.end());
 
-  const std::size_t stride = 1 + changes.size() / kMaxEntryCount;
+  // Each series has its own stride, because a few infections precede many protections.
+  const auto is_sampled = [](std::size_t count, const std::vector<double>& times_ms) {
+    return (count - 1) % (1 + times_ms.size() / (kMaxEntryCount / 2)) == 0;
+  };
   Json timeline = Json::array();
   std::size_t infected_count = 0;
   for (std::size_t index = 0; index < changes.size(); ++index) {
     infected_count += changes[index].second ? 1 : 0;
-    if (index % stride == 0 || index + 1 == changes.size()) {
+    if (index + 1 == changes.size() ||
+        (changes[index].second ? is_sampled(infected_count, infection_times_ms)
+                               : is_sampled(index + 1 - infected_count, protection_times_ms))) {
       timeline.push_back({{"time_ms", changes[index].first},
                           {"infected_count", infected_count},
                           {"protected_count", index + 1 - infected_count}});

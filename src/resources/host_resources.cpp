@@ -11,6 +11,9 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kIdlePollInterval = 1s;
+// While no work waits, memory is read again before a service that grows this fast could exhaust it.
+constexpr std::uint64_t kMaxGrowthBytesPerSecond = std::uint64_t{1} << 30;
+constexpr Duration kMaxIdlePollInterval = 10s;
 constexpr Duration kShortagePollInterval = 250ms;
 constexpr Duration kWaitPollInterval = 10ms;
 // After the kernel has killed a replica, the retries get the memory of those without work.
@@ -24,7 +27,7 @@ std::int64_t count_tokens(Duration duration) { return duration / 1ms; }
 }  // namespace
 
 HostResources::HostResources(asio::io_context& io_context)
-    : service(io_context), timer_(io_context) {}
+    : service(io_context), timer_(io_context), quota_timer_(io_context), group_timer_(io_context) {}
 
 std::shared_ptr<ReplicaReservation> HostResources::reserve_replica(
     const std::string& service, ReplicaPurpose purpose, std::function<void()> on_change) {
@@ -65,8 +68,6 @@ void HostResources::schedule_rebalance(Duration delay) {
 void HostResources::poll_resources() {
   poll_time_ = TimePoint::max();
   const TimePoint current_time = get_current_time();
-  enforce_own_quota(current_time);
-  update_group_priority(current_time);
   available_bytes_ = read_available_memory();
   // A handler may destroy any reservation.
   std::vector<std::weak_ptr<ReplicaReservation>> changed_reservations;
@@ -80,20 +81,33 @@ void HostResources::poll_resources() {
   review_shortages(current_time);
   if (budget_.has_waiting_work()) schedule_rebalance(kWaitPollInterval);
   if (!shortage_expiry_times_.empty()) schedule_rebalance(kShortagePollInterval);
-  if (can_raise_priority_ || !budget_.list_reservations().empty())
-    schedule_rebalance(kIdlePollInterval);
+  if (budget_.list_reservations().empty()) return;
+  const std::uint64_t spare_bytes =
+      available_bytes_ - std::min(available_bytes_, budget_.get_reserved_bytes());
+  const auto growth_seconds =
+      std::min<std::uint64_t>(spare_bytes / kMaxGrowthBytesPerSecond, kMaxIdlePollInterval / 1s);
+  schedule_rebalance(std::max<Duration>(kIdlePollInterval, std::chrono::seconds(growth_seconds)));
+}
+
+void HostResources::poll_own_quota() {
+  enforce_own_quota(get_current_time());
+  quota_timer_.expires_after(kIdlePollInterval);
+  quota_timer_.async_wait([this](std::error_code error) {
+    if (!error) poll_own_quota();
+  });
 }
 
 void HostResources::raise_own_priority() {
   can_raise_priority_ = set_process_priority(CpuPriority::Lease);
   if (can_raise_priority_) own_priority_ = CpuPriority::Lease;
   own_cpu_time_ = read_own_cpu_time();
+  if (can_raise_priority_) poll_own_quota();
+  update_group_priority(get_current_time());
   schedule_rebalance();
 }
 
 // Peers decide how much the agent computes. Time at Normal priority is not charged.
 void HostResources::enforce_own_quota(TimePoint current_time) {
-  if (!can_raise_priority_) return;
   const std::int64_t token_count = count_tokens(read_own_cpu_time() - own_cpu_time_);
   own_cpu_time_ += token_count * 1ms;
   if (own_priority_ == CpuPriority::Lease) own_quota_.take_tokens(current_time, token_count);
@@ -127,7 +141,11 @@ void HostResources::update_group_priority(TimePoint current_time) {
   if (!can_raise_priority_) return;
   if (group_priority_ != priority)
     group_priority_ = set_group_priority(priority) ? std::optional(priority) : std::nullopt;
-  if (group_priority_ != CpuPriority::Normal) schedule_rebalance(kUrgentSlice);
+  if (group_priority_ == CpuPriority::Normal) return;
+  group_timer_.expires_after(kUrgentSlice);
+  group_timer_.async_wait([this](std::error_code error) {
+    if (!error) update_group_priority(get_current_time());
+  });
 }
 
 void HostResources::report_failed_check(Shortage suspected_shortage, const std::string& service) {
@@ -162,8 +180,8 @@ void HostResources::review_shortages(TimePoint current_time) {
 }
 
 ResourceStatus HostResources::get_status() const {
-  ResourceStatus status{available_bytes_, budget_.get_reserved_bytes(), budget_.count_replicas(),
-                        can_raise_priority_};
+  ResourceStatus status{read_available_memory(), budget_.get_reserved_bytes(),
+                        budget_.count_replicas(), can_raise_priority_};
   if (shortage_expiry_times_.contains(Shortage::Cpu)) status.shortage = "the CPU is saturated";
   if (shortage_expiry_times_.contains(Shortage::Memory))
     status.shortage = fmt::format("available_mebibytes={} is too low", available_bytes_ >> 20);

@@ -68,6 +68,7 @@ class HostResources : public asio::execution_context::service {
 
   void shutdown() override {}
   void poll_resources();
+  void poll_own_quota();
   void enforce_own_quota(TimePoint current_time);
   void update_group_priority(TimePoint current_time);
   void review_shortages(TimePoint current_time);
@@ -75,6 +76,8 @@ class HostResources : public asio::execution_context::service {
   ReplicaBudget budget_{read_helper_memory};
   std::map<std::string, std::shared_ptr<ReplicaSize>> replica_sizes_;  // By service.
   asio::steady_timer timer_;
+  asio::steady_timer quota_timer_;
+  asio::steady_timer group_timer_;
   TimePoint poll_time_ = TimePoint::max();
   std::uint64_t available_bytes_ = 0;
 

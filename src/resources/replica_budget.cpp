@@ -1,6 +1,7 @@
 #include "resources/replica_budget.h"
 
 #include <algorithm>
+#include <set>
 
 namespace tocsin {
 namespace {
@@ -53,6 +54,9 @@ class ReplicaBudget::Pass {
         reservations_(budget.list_reservations()),
         available_bytes_(static_cast<std::int64_t>(std::min(available_bytes, kMaxBytes))),
         free_bytes_(available_bytes_) {
+    std::set<const ReplicaSize*> sizes;
+    for (const auto& entry : reservations_) sizes.insert(entry->size.get());
+    has_many_services_ = sizes.size() > kMaxServiceCountWithSmallSpares;
     std::int64_t requested_bytes = 0;
     for (const auto& entry : reservations_)
       requested_bytes += get_replica_bytes(*entry) * std::int64_t(1 + entry->max_spare_count);
@@ -72,6 +76,9 @@ class ReplicaBudget::Pass {
         if (!is_holding(*entry) && entry->purpose >= purpose) admit_work(entry);
       }
     }
+    for (const auto& entry : reservations_) {
+      if (entry->state == State::Granted && !deserves_spares(*entry)) release_spares(entry);
+    }
     while (has_excess() && release_unused_replica()) {
     }
     if (available_bytes_ + get_released_bytes() < std::int64_t{kMinMarginBytes} / 2)
@@ -80,6 +87,7 @@ class ReplicaBudget::Pass {
       if (!is_holding(*entry) && entry->purpose == Purpose::Idle) admit_unused_replica(entry);
     }
     for (const auto& entry : reservations_) {
+      if (!deserves_spares(*entry)) continue;
       if (!is_holding(*entry) && entry->purpose == Purpose::Standby) admit_unused_replica(entry);
       while (entry->state == State::Granted && entry->spare_count < entry->max_spare_count &&
              fits_unused_replica(*entry)) {
@@ -104,6 +112,18 @@ class ReplicaBudget::Pass {
   [[nodiscard]] std::int64_t get_released_bytes() const {
     return std::max(sum_held_bytes(State::Revoked),
                     current_time_ < budget_.release_end_time_ ? budget_.released_bytes_ : 0);
+  }
+
+  // A small replica is restored or started within milliseconds, and each one costs two processes.
+  [[nodiscard]] bool deserves_spares(const ReplicaReservation& reservation) const {
+    return !has_many_services_ || reservation.purpose == Purpose::Screening ||
+           reservation.size->measured_bytes.value_or(0) > kMaxSmallReplicaBytes;
+  }
+
+  void release_spares(const Entry& entry) {
+    if (entry->purpose == Purpose::Standby && entry->process_id != 0)
+      set_state(entry, State::Revoked);
+    if (std::exchange(entry->spare_count, 0) != 0) record_change(entry);
   }
 
   [[nodiscard]] bool is_suspended() const { return current_time_ < budget_.suspension_end_time_; }
@@ -220,6 +240,7 @@ class ReplicaBudget::Pass {
   const std::int64_t available_bytes_;
   std::int64_t free_bytes_;  // Available, and not needed by a granted replica.
   bool is_work_blocked_ = false;
+  bool has_many_services_ = false;
   Reservations changed_reservations_;
 };
 

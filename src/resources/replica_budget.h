@@ -55,15 +55,18 @@ struct ReplicaReservation {
 //   replicas have yet to allocate and a margin. So a wrong size cannot accumulate.
 // - Replicas without work (spare, Standby and Idle) are granted only while all replicas together
 //   use less memory than remains available, and number at most kMaxReplicaCount.
+// - With more than kMaxServiceCountWithSmallSpares services, one whose replicas have at most
+//   kMaxSmallReplicaBytes gets no standby screener, and its worker no spare replica.
 // - Work is granted in the order of its requests, urgent jobs first. It displaces replicas without
 //   work, then screeners; an urgent job also displaces other jobs. So one replica at a time
 //   suffices.
 // - A replica of unknown size counts as max_bytes during the first seconds of its start. If that
-// does
-//   not fit, it starts while no other one of unknown size does.
+//   does not fit, it starts while no other one of unknown size does.
 class ReplicaBudget {
  public:
   static constexpr std::size_t kMaxReplicaCount = 64;
+  static constexpr std::size_t kMaxServiceCountWithSmallSpares = 3;
+  static constexpr std::uint64_t kMaxSmallReplicaBytes = std::uint64_t{16} << 20;
   static constexpr std::uint64_t kMinMarginBytes = std::uint64_t{16} << 20;
 
   using Reservations = std::vector<std::shared_ptr<ReplicaReservation>>;

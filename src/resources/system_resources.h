@@ -31,10 +31,16 @@ bool set_process_priority(CpuPriority priority);
 // cgroup whose cpu.weight file TOCSIN_CPU_WEIGHT_FILE names. Returns false if the kernel's rate
 // limit requires another attempt.
 [[nodiscard]] bool set_group_priority(CpuPriority priority);
+// For a tracer, which wakes hundreds of times in a replay. From Linux 6.12 on, the calling thread
+// and its later children then preempt a busy task instead of waiting for the end of its time slice.
+// Their share of the CPU is unchanged, so this needs no privilege.
+void request_short_time_slice();
 // Keeps an ambient CAP_SYS_NICE from the programs that the calling thread starts.
 void withhold_priority_privilege();
 // Without the privilege for Urgent, a helper's priority can only decrease.
 void set_helper_priority(int process_id, CpuPriority priority);
+// The CPU time of a helper and its replicas, with that of those that have been reaped.
+[[nodiscard]] Duration read_helper_cpu_time(int process_id);
 // The CPU time of the calling process, without its children.
 [[nodiscard]] Duration read_own_cpu_time();
 

@@ -3,6 +3,7 @@
 #include <openssl/err.h>
 #include <openssl/evp.h>
 #include <openssl/pem.h>
+#include <openssl/pkcs12.h>
 #include <sodium.h>
 
 #include <algorithm>
@@ -16,15 +17,36 @@ namespace {
 using Bio = std::unique_ptr<BIO, decltype(&BIO_free)>;
 
 constexpr std::size_t kMaxKeyFileBytes = 16384;
+constexpr std::size_t kMaxPassphraseBytes = 1024;
+constexpr const char* kPassphraseVariable = "TOCSIN_PASSPHRASE_FILE";
+// Of PBKDF2 with HMAC-SHA-256. OpenSSL's default is 2,048.
+constexpr int kIterationCount = 600'000;
 
 const unsigned char* as_unsigned(const char* data) {
   return reinterpret_cast<const unsigned char*>(data);
 }
 unsigned char* as_unsigned(char* data) { return reinterpret_cast<unsigned char*>(data); }
 
-// Keeps OpenSSL from prompting on the terminal for an encrypted key.
-int refuse_passphrase(char* /*buffer*/, int /*size*/, int /*is_writing*/, void* /*context*/) {
-  return -1;
+Result<std::string> read_passphrase(const std::string& key_name, bool is_new) {
+  std::string passphrase;
+  if (const char* path = std::getenv(kPassphraseVariable)) {
+    TOCSIN_ASSIGN_OR_RETURN(text, read_file(path, kMaxPassphraseBytes));
+    passphrase = text.substr(0, text.find_first_of("\r\n"));
+  } else {
+    std::array<char, kMaxPassphraseBytes> buffer{};
+    const std::string prompt = fmt::format("Passphrase for {}: ", key_name);
+    if (EVP_read_pw_string(buffer.data(), buffer.size() - 1, prompt.c_str(), is_new ? 1 : 0) == 0)
+      passphrase = buffer.data();
+  }
+  if (!passphrase.empty()) return passphrase;
+  return make_error("{} needs a passphrase: type it, or name a file that holds it in {}", key_name,
+                    kPassphraseVariable);
+}
+
+Bytes get_memory_bytes(const Bio& bio) {
+  char* data = nullptr;
+  const long size = BIO_get_mem_data(bio.get(), &data);
+  return Bytes(data, size);
 }
 
 }  // namespace
@@ -67,9 +89,15 @@ bool PublicKey::has_small_order() const {
        "ecffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
        "edffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
        "eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f"});
+  static const auto coordinates = [] {
+    std::array<PublicKey, kCoordinates.size()> keys;
+    std::ranges::transform(kCoordinates, keys.begin(),
+                           [](std::string_view text) { return parse(text).value(); });
+    return keys;
+  }();
   PublicKey coordinate = *this;
   coordinate.bytes_.back() &= 0x7f;  // The sign of x.
-  return std::ranges::count(kCoordinates, coordinate.to_string()) > 0;
+  return std::ranges::count(coordinates, coordinate) > 0;
 }
 
 Result<> PublicKey::validate_order() const {
@@ -104,11 +132,22 @@ Result<PrivateKey> PrivateKey::from_seed(ByteView seed) {
                                                 seed.size()));
 }
 
-Result<PrivateKey> PrivateKey::load(const Path& path) {
+Result<PrivateKey> PrivateKey::load(const Path& path) { return load_pem(path, false); }
+
+Result<PrivateKey> PrivateKey::load_with_passphrase(const Path& path) {
+  return load_pem(path, true);
+}
+
+Result<PrivateKey> PrivateKey::load_pem(const Path& path, bool may_be_encrypted) {
   TOCSIN_ASSIGN_OR_RETURN(pem, read_file(path, kMaxKeyFileBytes));
+  const bool is_encrypted = may_be_encrypted && pem.find(PEM_STRING_PKCS8) != Bytes::npos;
+  // Without any passphrase, OpenSSL would prompt on the terminal.
+  TOCSIN_ASSIGN_OR_RETURN(passphrase, is_encrypted ? read_passphrase(path.string(), false) : "");
   const Bio bio(BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size())), BIO_free);
-  auto key = adopt_key(PEM_read_bio_PrivateKey(bio.get(), nullptr, refuse_passphrase, nullptr));
+  auto key = adopt_key(PEM_read_bio_PrivateKey(bio.get(), nullptr, nullptr, passphrase.data()));
   ERR_clear_error();
+  if (!key && is_encrypted)
+    return make_error("the passphrase does not decrypt an Ed25519 key in {}", path.string());
   if (!key) {
     return make_error("{} is not an unencrypted Ed25519 private key in PEM format", path.string());
   }
@@ -133,9 +172,22 @@ Result<Bytes> PrivateKey::encode_pem() const {
       PEM_write_bio_PrivateKey(bio.get(), key_.get(), nullptr, nullptr, 0, nullptr, nullptr) != 1) {
     return make_error("cannot encode the private key as PEM");
   }
-  char* data = nullptr;
-  const long size = BIO_get_mem_data(bio.get(), &data);
-  return Bytes(data, size);
+  return get_memory_bytes(bio);
+}
+
+Result<Bytes> PrivateKey::encode_encrypted_pem() const {
+  TOCSIN_ASSIGN_OR_RETURN(passphrase, read_passphrase("the new key", true));
+  const std::unique_ptr<PKCS8_PRIV_KEY_INFO, decltype(&PKCS8_PRIV_KEY_INFO_free)> plain(
+      EVP_PKEY2PKCS8(key_.get()), PKCS8_PRIV_KEY_INFO_free);
+  const std::unique_ptr<X509_SIG, decltype(&X509_SIG_free)> encrypted(
+      plain ? PKCS8_encrypt(NID_hmacWithSHA256, EVP_aes_256_cbc(), passphrase.c_str(), -1, nullptr,
+                            16, kIterationCount, plain.get())
+            : nullptr,
+      X509_SIG_free);
+  const Bio bio(BIO_new(BIO_s_mem()), BIO_free);
+  if (!bio || !encrypted || PEM_write_bio_PKCS8(bio.get(), encrypted.get()) != 1)
+    return make_error("cannot encrypt the private key");
+  return get_memory_bytes(bio);
 }
 
 Bytes PrivateKey::sign_message(ByteView message) const {

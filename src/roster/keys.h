@@ -45,7 +45,7 @@ class PublicKey {
 };
 
 // An immutable Ed25519 private key. Copies share the key material. Thread-safe.
-// The file format is unencrypted PKCS #8 PEM, with mode 0600.
+// The file format is PKCS #8 PEM, with mode 0600. Only an operator's key may be encrypted.
 class PrivateKey {
  public:
   [[nodiscard]] static Result<PrivateKey> generate();
@@ -53,6 +53,9 @@ class PrivateKey {
   [[nodiscard]] static Result<PrivateKey> from_seed(ByteView seed);
   // Refuses a file that the group or other users can access.
   [[nodiscard]] static Result<PrivateKey> load(const std::filesystem::path& path);
+  // Like load. The passphrase of an encrypted key is the first line of the file that the
+  // environment variable TOCSIN_PASSPHRASE_FILE names, or else is read from the terminal.
+  [[nodiscard]] static Result<PrivateKey> load_with_passphrase(const std::filesystem::path& path);
   // Loads `path`, after creating it durably if it does not exist. Never overwrites a file.
   [[nodiscard]] static Result<PrivateKey> load_or_generate(const std::filesystem::path& path);
 
@@ -61,12 +64,15 @@ class PrivateKey {
   // a constant string that identifies its purpose.
   [[nodiscard]] Bytes sign_message(ByteView message) const;
   [[nodiscard]] Result<Bytes> encode_pem() const;
+  // Asks for a new passphrase like load_with_passphrase.
+  [[nodiscard]] Result<Bytes> encode_encrypted_pem() const;
   [[nodiscard]] evp_pkey_st* get_openssl_key() const { return key_.get(); }
 
  private:
   PrivateKey() = default;
   // Takes ownership of `key`, which may be null.
   static Result<PrivateKey> adopt_key(evp_pkey_st* key);
+  static Result<PrivateKey> load_pem(const std::filesystem::path& path, bool may_be_encrypted);
 
   std::shared_ptr<evp_pkey_st> key_;
   PublicKey public_key_;

@@ -8,96 +8,66 @@
 #include <unordered_map>
 #include <unordered_set>
 
-#include "common/digest.h"
 #include "platform/files.h"
+#include "roster/host_record.h"
+#include "roster/supplement.h"
 
-// Format version 1. Integers are big-endian, and a string is a length byte and UTF-8 text.
+// Format version 1, with the fields of host_record.h.
 //   Header     kMagic, format version (2 bytes), operator's public key (32)
 //   Counts     roster version (8), site count (2), host count (4)
 //   Each site  name
-//   Each host  public key (32), site index (2), flags (1), port (2), address, name
+//   Each host  record
 //   Signature  Ed25519 (64) over kMagic and the SHA-256 of all preceding bytes
+//
+// Format version 2 is only a file: the header, the length (4) of a roster in version 1, that
+// roster, and its supplement.
 namespace tocsin {
 namespace {
 
 constexpr ByteView kMagic = "TOCSIN ROSTER\n";
 constexpr std::uint16_t kFormatVersion = 1;
-constexpr std::uint8_t kIntermittentFlag = 1;
-constexpr std::uint8_t kInstalledFlag = 2;
+constexpr std::uint16_t kSupplementedFormatVersion = 2;
+// Peers identify a host by this much of its key.
+constexpr std::size_t kKeyPrefixBytes = 8;
 // The header, the version, the counts of sites and hosts, and the signature.
 constexpr std::size_t kFixedBytes = kMagic.size() + sizeof(kFormatVersion) + kPublicKeyBytes +
                                     sizeof(std::uint64_t) + sizeof(std::uint16_t) +
                                     sizeof(std::uint32_t) + kSignatureBytes;
 
-struct HostRecord {
-  ByteView public_key;
-  std::uint16_t site_index = 0;
-  std::uint8_t flags = 0;
-  std::uint16_t port = 0;
-  std::string_view address;
-  std::string_view name;
+struct Header {
+  std::uint16_t format_version = 0;
+  PublicKey signer;
 };
 
-void append_string(Bytes& output, std::string_view text) {
-  append_big_endian(output, static_cast<std::uint8_t>(text.size()));
-  output += text;
+Bytes encode_header(const Header& header) {
+  Bytes encoding(kMagic);
+  append_big_endian(encoding, header.format_version);
+  return encoding.append(header.signer.get_bytes());
 }
 
-Result<std::string_view> read_string(ByteReader& reader, std::string_view field_name) {
-  TOCSIN_ASSIGN_OR_RETURN(length, reader.read_big_endian<std::uint8_t>(field_name));
-  TOCSIN_ASSIGN_OR_RETURN(text, reader.read_bytes(length, field_name));
-  TOCSIN_RETURN_IF_ERROR(validate_roster_name(field_name, text));
-  return text;
-}
-
-void append_host_record(Bytes& output, const RosterHost& host, std::uint16_t site_index) {
-  output += host.public_key.get_bytes();
-  append_big_endian(output, site_index);
-  append_big_endian<std::uint8_t>(output, (host.is_intermittent ? kIntermittentFlag : 0) |
-                                              (host.is_installed ? kInstalledFlag : 0));
-  append_big_endian(output, host.address.port);
-  append_string(output, host.address.address);
-  append_string(output, host.name);
-}
-
-Result<HostRecord> read_host_record(ByteReader& reader) {
-  TOCSIN_ASSIGN_OR_RETURN(public_key, reader.read_bytes(kPublicKeyBytes, "public_key"));
-  TOCSIN_ASSIGN_OR_RETURN(site_index, reader.read_big_endian<std::uint16_t>("site_index"));
-  TOCSIN_ASSIGN_OR_RETURN(flags, reader.read_big_endian<std::uint8_t>("flags"));
-  TOCSIN_ASSIGN_OR_RETURN(port, reader.read_big_endian<std::uint16_t>("port"));
-  TOCSIN_ASSIGN_OR_RETURN(address, read_string(reader, "address"));
-  TOCSIN_ASSIGN_OR_RETURN(name, read_string(reader, "name"));
-  return HostRecord{public_key, site_index, flags, port, address, name};
-}
-
-Result<PublicKey> read_header(ByteReader& reader) {
+Result<Header> read_header(ByteReader& reader) {
   if (reader.read_bytes(kMagic.size(), "magic").value_or("") != kMagic) {
     return make_error("not a signed roster; `tocsin roster sign` creates one");
   }
   TOCSIN_ASSIGN_OR_RETURN(format_version, reader.read_big_endian<std::uint16_t>("format_version"));
-  if (format_version != kFormatVersion) {
-    return make_error("roster has format_version={}, expected {}", format_version, kFormatVersion);
+  if (format_version != kFormatVersion && format_version != kSupplementedFormatVersion) {
+    return make_error("roster has format_version={}, expected 1 or 2", format_version);
   }
-  return reader.read_bytes(kPublicKeyBytes, "operator_key").and_then(PublicKey::from_bytes);
-}
-
-Bytes make_signed_message(ByteView content) {
-  return Bytes(kMagic).append(compute_sha256(content).as_bytes());
+  TOCSIN_ASSIGN_OR_RETURN(
+      signer, reader.read_bytes(kPublicKeyBytes, "operator_key").and_then(PublicKey::from_bytes));
+  return Header{format_version, signer};
 }
 
 // Returns the bytes between the header and the signature.
 Result<ByteView> verify_encoding(ByteView encoding, const PublicKey& operator_key) {
   ByteReader reader(encoding);
-  TOCSIN_ASSIGN_OR_RETURN(signer, read_header(reader));
-  if (signer != operator_key) {
-    return make_error("roster is signed by key={}, expected operator_key={}", signer.to_string(),
-                      operator_key.to_string());
+  TOCSIN_ASSIGN_OR_RETURN(header, read_header(reader));
+  if (header.signer != operator_key) {
+    return make_error("roster is signed by key={}, expected operator_key={}",
+                      header.signer.to_string(), operator_key.to_string());
   }
   const ByteView remainder = reader.get_remaining();
-  const std::size_t content_bytes = encoding.size() - kSignatureBytes;
-  if (remainder.size() < kSignatureBytes ||
-      !operator_key.verify_signature(make_signed_message(encoding.substr(0, content_bytes)),
-                                     encoding.substr(content_bytes))) {
+  if (remainder.size() < kSignatureBytes || !has_valid_signature(encoding, kMagic, operator_key)) {
     return make_error("roster signature is invalid: the data is truncated or was modified");
   }
   return remainder.substr(0, remainder.size() - kSignatureBytes);
@@ -130,6 +100,19 @@ bool is_printable_utf8(std::string_view text) {
 
 Result<std::shared_ptr<const Roster>> Roster::decode(Bytes encoding,
                                                      const PublicKey& operator_key) {
+  Bytes supplement_encoding;
+  ByteReader reader(encoding);
+  const bool has_supplement =
+      read_header(reader).value_or(Header()).format_version == kSupplementedFormatVersion;
+  if (has_supplement) {
+    TOCSIN_ASSIGN_OR_RETURN(length, reader.read_big_endian<std::uint32_t>("roster_length"));
+    TOCSIN_ASSIGN_OR_RETURN(base_encoding, reader.read_bytes(length, "roster"));
+    if (read_roster_signer(encoding).value() !=
+        read_roster_signer(base_encoding).value_or(PublicKey()))
+      return make_error("roster has a damaged header");
+    supplement_encoding = reader.get_remaining();
+    encoding = Bytes(base_encoding);
+  }
   TOCSIN_RETURN_IF_ERROR(check_count("byte_count", encoding.size(), kMaxRosterBytes));
   Roster roster;
   roster.encoding_ = std::move(encoding);
@@ -137,12 +120,111 @@ Result<std::shared_ptr<const Roster>> Roster::decode(Bytes encoding,
   TOCSIN_ASSIGN_OR_RETURN(body, verify_encoding(roster.encoding_, operator_key));
   TOCSIN_RETURN_IF_ERROR(roster.parse_body(body));
   TOCSIN_RETURN_IF_ERROR(roster.build_key_index());
-  return std::make_shared<const Roster>(std::move(roster));
+  roster.digest_ = compute_sha256(roster.encoding_);
+  auto base = std::make_shared<const Roster>(std::move(roster));
+  if (has_supplement) return add_supplement(base, std::move(supplement_encoding));
+  return base;
+}
+
+Result<std::shared_ptr<const Roster>> Roster::add_supplement(
+    const std::shared_ptr<const Roster>& roster, Bytes supplement_encoding) {
+  Roster result;
+  result.base_ = remove_supplement(roster);
+  TOCSIN_ASSIGN_OR_RETURN(supplement,
+                          decode_supplement(std::move(supplement_encoding), *result.base_));
+  result.supplement_ = std::move(supplement);
+  TOCSIN_RETURN_IF_ERROR(result.merge_supplement());
+  TOCSIN_RETURN_IF_ERROR(result.validate_added_hosts());
+  return std::make_shared<const Roster>(std::move(result));
+}
+
+Result<> Roster::merge_supplement() {
+  version_ = base_->version_;
+  digest_ = base_->digest_;
+  site_names_ = base_->site_names_;
+  site_names_.insert(site_names_.end(), supplement_->added_sites.begin(),
+                     supplement_->added_sites.end());
+  const std::size_t host_count = base_->get_host_count() - supplement_->removed_indexes.size() +
+                                 supplement_->record_offsets.size();
+  TOCSIN_RETURN_IF_ERROR(check_count("host_count", host_count, kMaxRosterHostCount));
+  record_offsets_.reserve(host_count);
+  indexes_by_key_.reserve(host_count);
+
+  constexpr HostIndex kRemoved = kMaxRosterHostCount;
+  std::vector<HostIndex> new_indexes(base_->get_host_count());
+  for (const HostIndex index : supplement_->removed_indexes) new_indexes[index] = kRemoved;
+  for (HostIndex index = 0; index < new_indexes.size(); ++index) {
+    if (new_indexes[index] == kRemoved) continue;
+    new_indexes[index] = get_host_count();
+    record_offsets_.push_back(base_->record_offsets_[index]);
+  }
+  for (const HostIndex index : base_->indexes_by_key_) {
+    if (new_indexes[index] != kRemoved) indexes_by_key_.push_back(new_indexes[index]);
+  }
+  first_added_index_ = get_host_count();
+  for (const std::uint32_t offset : supplement_->record_offsets) {
+    indexes_by_key_.push_back(get_host_count());
+    record_offsets_.push_back(offset);
+  }
+  std::ranges::inplace_merge(indexes_by_key_, indexes_by_key_.begin() + first_added_index_, {},
+                             std::bind_front(&Roster::get_public_key_bytes, this));
+  return {};
+}
+
+// A host with the name or key prefix of another could take its place outside the issuer's sites.
+Result<> Roster::validate_added_hosts() const {
+  // Every agent runs this for each revision, and a hash set would allocate for each host.
+  std::vector<std::tuple<std::size_t, std::string_view, HostIndex>> names;
+  names.reserve(get_host_count());
+  bool has_counted_host = false;
+  for (HostIndex index = 0; index < get_host_count(); ++index) {
+    const std::string_view name = view_host_record(get_record_bytes(index)).name;
+    names.emplace_back(std::hash<std::string_view>{}(name), name, index);
+    has_counted_host = has_counted_host || get_host(index).is_counted();
+  }
+  std::ranges::sort(names);
+  for (std::size_t position = 1; position < names.size(); ++position) {
+    const auto& [hash, name, index] = names[position];
+    if (index >= first_added_index_ && hash == std::get<0>(names[position - 1]) &&
+        name == std::get<1>(names[position - 1]))
+      return make_error("roster lists name={} twice", name);
+  }
+  const auto duplicate = std::ranges::adjacent_find(indexes_by_key_, {}, [this](HostIndex index) {
+    return get_public_key_bytes(index).substr(0, kKeyPrefixBytes);
+  });
+  if (duplicate != indexes_by_key_.end()) {
+    return make_error("the keys of hosts {} and {} start alike", get_host(duplicate[0]).name,
+                      get_host(duplicate[1]).name);
+  }
+  if (!has_counted_host) return make_error("no host would count, so none could renew a lease");
+  return {};
+}
+
+std::uint64_t Roster::get_revision() const { return supplement_ ? supplement_->revision : 0; }
+
+bool Roster::is_newer_than(const Roster& other) const {
+  const auto get_rank = [](const Roster& roster) {
+    return std::tuple(roster.version_, roster.get_revision(),
+                      roster.supplement_ ? roster.supplement_->digest.as_bytes() : ByteView());
+  };
+  return get_rank(*this) > get_rank(other);
+}
+
+bool Roster::is_issuer(HostIndex index) const {
+  return supplement_ && get_public_key_bytes(index) == supplement_->grant.issuer_key.get_bytes();
+}
+
+Bytes Roster::encode_file() const {
+  if (!supplement_) return encoding_;
+  Bytes content =
+      encode_header({kSupplementedFormatVersion, read_roster_signer(get_encoding()).value()});
+  append_big_endian<std::uint32_t>(content, get_encoding().size());
+  return content.append(get_encoding()).append(supplement_->encoding);
 }
 
 Result<std::shared_ptr<const Roster>> Roster::load(const Path& path,
                                                    const PublicKey& operator_key) {
-  TOCSIN_ASSIGN_OR_RETURN(encoding, read_file(path, kMaxRosterBytes));
+  TOCSIN_ASSIGN_OR_RETURN(encoding, read_file(path, kMaxRosterFileBytes));
   auto roster = decode(std::move(encoding), operator_key);
   if (!roster) {
     return make_error("{}: {}", path.string(), roster.error().message);
@@ -159,7 +241,7 @@ Result<> Roster::parse_body(ByteView body) {
   TOCSIN_RETURN_IF_ERROR(check_count("host_count", host_count, kMaxRosterHostCount));
   version_ = version;
   while (site_names_.size() < site_count) {
-    TOCSIN_ASSIGN_OR_RETURN(site_name, read_string(reader, "site"));
+    TOCSIN_ASSIGN_OR_RETURN(site_name, read_name(reader, "site"));
     site_names_.emplace_back(site_name);
   }
   record_offsets_.reserve(host_count);
@@ -194,8 +276,7 @@ Result<> Roster::build_key_index() {
 }
 
 RosterHost Roster::get_host(HostIndex index) const {
-  ByteReader reader(ByteView(encoding_).substr(record_offsets_[index]));
-  const HostRecord record = read_host_record(reader).value();
+  const HostRecord record = view_host_record(get_record_bytes(index));
   const PublicKey public_key = PublicKey::from_bytes(record.public_key).value();
   // No handshake accepts a key of small order, so its host is absent. It keeps its index, on which
   // all hosts must agree.
@@ -203,8 +284,9 @@ RosterHost Roster::get_host(HostIndex index) const {
           .site = site_names_[record.site_index],
           .address = {std::string(record.address), record.port},
           .public_key = public_key,
-          .is_intermittent = (record.flags & kIntermittentFlag) != 0,
-          .is_installed = (record.flags & kInstalledFlag) != 0 && !public_key.has_small_order()};
+          .is_intermittent = record.is_intermittent,
+          .is_installed = record.is_installed && !public_key.has_small_order(),
+          .is_on_probation = get_age(index) < kMatureAge};
 }
 
 std::vector<RosterHost> Roster::list_hosts() const {
@@ -215,13 +297,21 @@ std::vector<RosterHost> Roster::list_hosts() const {
   return hosts;
 }
 
+ByteView Roster::get_record_bytes(HostIndex index) const {
+  return ByteView(index < first_added_index_ ? get_encoding() : supplement_->encoding)
+      .substr(record_offsets_[index]);
+}
+
+std::uint32_t Roster::get_age(HostIndex index) const {
+  return index < first_added_index_ ? kMatureAge : supplement_->get_age(record_offsets_[index]);
+}
+
 ByteView Roster::get_public_key_bytes(HostIndex index) const {
-  return ByteView(encoding_).substr(record_offsets_[index], kPublicKeyBytes);
+  return get_record_bytes(index).substr(0, kPublicKeyBytes);
 }
 
 std::uint16_t Roster::get_site_index(HostIndex index) const {
-  return load_big_endian<std::uint16_t>(
-      ByteView(encoding_).substr(record_offsets_[index] + kPublicKeyBytes));
+  return load_big_endian<std::uint16_t>(get_record_bytes(index).substr(kPublicKeyBytes));
 }
 
 std::optional<HostIndex> Roster::find_host(const PublicKey& public_key) const {
@@ -270,7 +360,7 @@ Result<> validate_roster_hosts(const std::vector<RosterHost>& hosts) {
   std::size_t byte_count = kFixedBytes;
   for (const RosterHost& host : hosts) {
     Bytes records;
-    if (site_names.insert(host.site).second) append_string(records, host.site);
+    if (site_names.insert(host.site).second) append_name(records, host.site);
     append_host_record(records, host, 0);
     byte_count += records.size();
     TOCSIN_RETURN_IF_ERROR(validate_roster_name("name", host.name));
@@ -298,25 +388,23 @@ Result<Bytes> sign_roster(std::uint64_t version, const std::vector<RosterHost>& 
   for (const RosterHost& host : hosts) {
     const auto [site, is_new] = site_indexes.emplace(host.site, site_indexes.size());
     if (is_new) {
-      append_string(site_records, host.site);
+      append_name(site_records, host.site);
     }
     append_host_record(host_records, host, site->second);
   }
 
-  Bytes encoding(kMagic);
-  append_big_endian(encoding, kFormatVersion);
-  encoding += operator_key.get_public_key().get_bytes();
+  Bytes encoding = encode_header({kFormatVersion, operator_key.get_public_key()});
   append_big_endian(encoding, version);
   append_big_endian<std::uint16_t>(encoding, site_indexes.size());
   append_big_endian<std::uint32_t>(encoding, hosts.size());
   encoding += site_records + host_records;
-  encoding += operator_key.sign_message(make_signed_message(encoding));
+  append_signature(encoding, kMagic, operator_key);
   return encoding;
 }
 
 Result<PublicKey> read_roster_signer(ByteView encoding) {
   ByteReader reader(encoding);
-  return read_header(reader);
+  return read_header(reader).map([](const Header& header) { return header.signer; });
 }
 
 }  // namespace tocsin

@@ -22,6 +22,8 @@ class OpaqueReplicaSpec {
   [[nodiscard]] nlohmann::json describe_build() const;
   // True if both start the same replicas, so that a verdict of one holds for the other.
   [[nodiscard]] bool is_equivalent(const OpaqueReplicaSpec& other) const;
+  // True if the build is that of `earlier` with further libraries.
+  [[nodiscard]] bool extends_build(const OpaqueReplicaSpec& earlier) const;
   // Writes a few bytes only, so it does not block on an idle channel.
   [[nodiscard]] Result<> send_to_worker(int channel) const;
   // The rest of the spec, which may be large. The caller queues it next on that channel.

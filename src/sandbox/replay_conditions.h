@@ -30,17 +30,18 @@ struct ReplayConditions {
   // If set, no program is skipped: a selected program of the system runs, and any other ends the
   // replay. See ReplayOutcome::has_unknown_helper_result and ReplayBackend::select_helpers.
   HelperSelector helper_selector;
-  // On Linux: a sleep that the replay would skip returns at once. One that recurs too often is
-  // periodic, and is skipped without ReplayOutcome::has_skipped_sleep.
-  bool ends_long_sleeps = false;
-  // With ends_long_sleeps: each such sleep advances the clocks of its process by its duration,
-  // doubled at each recurrence until the sum exceeds a day.
+  // On Linux: a day passes on the replica's clock after the last message. See VirtualClock.
   bool advances_clocks = false;
   // The client's address is kRemoteClientAddress instead of 127.0.0.1.
   bool is_client_remote = false;
   // A task that has changed from root to another user cannot open files that this user cannot.
   bool enforces_private_files = false;
   bool fails_stubs = false;  // Back-end stubs close each connection instead of answering.
+  std::optional<Canary> canary{};
+  // On Linux: no periodic job is overdue, as it is in a replica that has been frozen for its
+  // period. The replica is new, and the sleeps and futex timeouts that are pending at its start do
+  // not end.
+  bool defers_timers = false;
 };
 
 [[nodiscard]] inline bool contains_ignoring_case(ByteView text, ByteView word) {

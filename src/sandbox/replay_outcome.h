@@ -66,16 +66,18 @@ struct ReplayOutcome {
   // In order, at most 4096. An exec does not end the replay. Unless the operator listed the
   // program, it does not run and the calling process exits; see ReplayConditions.
   std::vector<ObservedExec> exec_calls;
+  std::vector<Effect> effects;  // What the EffectProbes have observed, each class in its order.
+  std::optional<Effect> canary_effect;  // The one that has reached ReplayConditions::canary.
   std::string used_stub;  // The endpoint of the first back-end stub that the service used.
   bool has_sent_end_of_input = false;    // The replay got as far as the half-close.
   bool has_leading_ipv6_socket = false;  // On Linux, as in PrivatePort.
-  // For Completed: a task sleeps beyond the timeout, and may commit a violation afterwards.
+  bool has_certificate_request = false;  // In a TLS handshake. A replay has no certificate.
+  bool has_certificate_refusal = false;  // The service has also ended that connection.
+  bool lacks_socket = false;  // The first socket has stood in for one that the script names.
+  // For Completed: a sleep that the input has started outlasts the replay, so a violation may
+  // follow.
   bool has_skipped_sleep = false;
-  // The replay has ended while a timer ran that may hold the last message.
-  bool has_skipped_timer = false;
-  // The same if that message has a reply which may be a greeting. It needs recorded replies.
-  bool has_timer_after_greeting = false;
-  bool has_nonperiodic_sleep = false;  // See ReplayConditions::ends_long_sleeps.
+  bool has_skipped_timer = false;  // On Linux, the same for any timer, whenever it has started.
   // With ReplayConditions::helper_selector: the replay has ended at a helper that may behave
   // otherwise on the host, or that has not exited. No earlier event depends on that helper.
   bool has_unknown_helper_result = false;

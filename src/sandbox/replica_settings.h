@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/bytes.h"
+#include "common/effect.h"
 #include "common/endpoint.h"
 #include "common/session.h"
 #include "common/time.h"
@@ -90,7 +91,7 @@ struct ReplicaSettings {
   ReplicaLimits limits;
   // Messages that log in to an account of the replicas. They replace a client's login.
   Session login;
-  std::optional<TlsFiles> tls;                   // The first listener uses TLS if this is set.
+  std::optional<TlsFiles> tls;
   std::vector<PrivateListener> extra_listeners;  // Those from listener_index 1 on.
   Bytes authentication_prefix;                   // See binding::AuthenticationSkipper.
   // Replicas start at the execve of the program that listens, not at the command.
@@ -104,7 +105,10 @@ struct ReplicaSettings {
   // become part of the build, as if the live service had loaded them.
   std::vector<std::string> requested_libraries;
   CredentialDisclosure credential_disclosure = CredentialDisclosure::WhenNeeded;
+  bool has_found_tls = false;  // A replica's first listener has answered a ClientHello.
+  EffectPolicy effect_policy{};
 
+  [[nodiscard]] bool uses_tls() const { return tls || has_found_tls; }  // Of the first listener.
   bool operator==(const ReplicaSettings&) const = default;
 };
 

@@ -33,6 +33,10 @@ sandbox_wire::Settings encode_replica_settings(const ReplicaSettings& settings) 
   message.set_max_task_count(settings.limits.max_task_count);
   encode_strings(settings.requested_libraries, message.mutable_requested_libraries());
   encode_strings(settings.login, message.mutable_login());
+  encode_strings(settings.effect_policy.data_directories, message.mutable_data_directories());
+  for (const ViolationType type : settings.effect_policy.allowed_types)
+    message.add_allowed_effect_types(static_cast<std::uint32_t>(type));
+  message.set_has_found_tls(settings.has_found_tls);
   if (settings.tls) {
     message.set_tls_certificate(settings.tls->certificate);
     message.set_tls_key(settings.tls->key);
@@ -75,6 +79,10 @@ ReplicaSettings decode_replica_settings(const sandbox_wire::Settings& message) {
   }
   decode_strings(message.requested_libraries(), settings.requested_libraries);
   decode_strings(message.login(), settings.login);
+  decode_strings(message.data_directories(), settings.effect_policy.data_directories);
+  for (const std::uint32_t type : message.allowed_effect_types())
+    settings.effect_policy.allowed_types.push_back(static_cast<ViolationType>(type));
+  settings.has_found_tls = message.has_found_tls();
   if (!message.tls_key().empty()) {
     settings.tls = {message.tls_certificate(), message.tls_key(), message.replica_certificate(),
                     message.replica_key()};

@@ -35,6 +35,9 @@ struct SlotWatch {
   std::vector<std::uint64_t> owner_entries;
   // The addresses count from the stack pointer at the owner's entry, because the crash has lost it.
   bool is_relative_to_entry = false;
+  // Heap: the addresses are the last word of one slot and the first of the next. See
+  // BoundaryWatcher.
+  bool is_slot_boundary = false;
 };
 
 [[nodiscard]] inline SlotWatch make_return_slot_watch(std::uint64_t slot,

@@ -1,4 +1,5 @@
 tocsin_add_library(screening_protocol SOURCES screening.proto)
+add_subdirectory(policy)
 # The agent's side.
 tocsin_add_library(screening SOURCES screener_launcher.cpp ${TOCSIN_OS}/standby_support.cpp
   DEPENDS tocsin_resources tocsin_sandbox tocsin_screening_protocol)

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "binding/reply_comparison.h"
+#include "binding/text_fields.h"
 #include "platform/clock.h"
 #include "platform/socket_queues.h"
 
@@ -100,8 +101,17 @@ bool ScreenedSession::start_step() {
       operation_index_ == requests_.front().operations_size()) {
     return false;
   }
-  if (requests_.front().simulates_helper_output()) context_.replica->simulate_helper_output();
-  const Operation& operation = requests_.front().operations(operation_index_);
+  const screening_wire::Request& request = requests_.front();
+  if (request.needs_fresh_replica() && request_step_count_ == 0 &&
+      context_.replica_step_count != 0) {
+    needs_replacement_ = true;
+    return false;
+  }
+  if (request.simulates_helper_output()) context_.replica->simulate_helper_output();
+  const Operation& operation = request.operations(operation_index_);
+  if (request.needs_fresh_replica() && request.advances_clocks() && !operation.is_history())
+    context_.replica->advance_clocks();
+  context_.replica->set_ends_at_hit(request.needs_fresh_replica() && !operation.is_history());
   Connection* const connection = prepare_connection(operation);
   if (connection == nullptr) {
     report_lost_session();
@@ -158,9 +168,42 @@ void ScreenedSession::report_lost_session() {
   close_connections();
 }
 
+// A translated length makes a service reject the request, or wait for the rest of it.
+bool ScreenedSession::is_broken_by_guess(Connection& connection) {
+  const ReplicaConnection& socket = connection.socket;
+  return requests_.front().session_id() != 0 && &connection == find_connection(0) &&
+         (connection.guesses.applied & binding::kNumberGuesses) != 0 && socket.has_socket() &&
+         !socket.is_datagram() &&
+         (socket.is_closed() || (!socket.has_reply() && !connection.live_reply.empty()));
+}
+
+ScreenedSession::LiteralPart ScreenedSession::get_literal_part() const {
+  const auto entry = context_.literal_parts.find(requests_.front().session_id());
+  return entry == context_.literal_parts.end() ? LiteralPart::Nothing : entry->second;
+}
+
+void ScreenedSession::extend_literal_part(LiteralPart part) {
+  constexpr std::size_t kMaxLiteralSessionCount = 65536;
+  const std::uint64_t session_id = requests_.front().session_id();
+  if (session_id == 0 || part <= get_literal_part()) return;
+  if (context_.literal_parts.size() == kMaxLiteralSessionCount) context_.literal_parts.clear();
+  context_.literal_parts[session_id] = part;
+}
+
 ScreenedSession::Connection* ScreenedSession::prepare_connection(const Operation& operation) {
   if (Connection* connection = find_connection(operation.connection_index())) {
     connection->socket.complete_reply();
+    if (operation.has_input() && is_broken_by_guess(*connection)) {
+      extend_literal_part(LiteralPart::Numbers);
+      return nullptr;
+    }
+    // Data that a service pushes to its clients misaligns the replies, whose differences then look
+    // like tokens. Each later request would repeat the history, and lose the connection again.
+    if (operation.has_input() && operation.connection_index() == 0 &&
+        requests_.front().starts_session() && connection->has_translated_binary_input &&
+        connection->socket.is_closed() && connection->socket.has_socket()) {
+      extend_literal_part(LiteralPart::BinaryInput);
+    }
     compare_replies(*connection);
     // A service that has closed the connection does not see the end of the input.
     if (!connection->socket.is_closed() ||
@@ -173,11 +216,6 @@ ScreenedSession::Connection* ScreenedSession::prepare_connection(const Operation
   // The guard repeats the request with its history. If the replica closes the connection even then,
   // the rest is sent on a new one: the live service has read it, or may do so.
   if (!requests_.front().starts_session()) return nullptr;
-  const Connection* const closed = operation.connection_index() == 0 ? find_connection(0) : nullptr;
-  if (closed != nullptr && (closed->guesses.applied & binding::kNumberGuesses) != 0)
-    result_.set_has_closed_after_guess(true);
-  else if (closed != nullptr)
-    result_.set_has_closed_without_guess(true);
   const bool is_reopened = connections_.erase(operation.connection_index()) > 0;
   Connection& connection = connections_
                                .try_emplace(operation.connection_index(), context_,
@@ -198,10 +236,12 @@ ScreenedSession::Connection* ScreenedSession::prepare_connection(const Operation
 bool ScreenedSession::send_inputs(Connection& connection) {
   const screening_wire::Request& request = requests_.front();
   if (request.operations(operation_index_).connection_index() == 0) {
-    connection.guesses.literal = request.literal_guesses();
-    connection.guesses.shifted = request.shifted_guesses();
-    connection.guesses.keeps_alignment = request.keeps_alignment();
-    connection.guesses.is_replica_fresh = request_step_count_ == context_.replica_step_count;
+    const binding::Guesses previous = connection.guesses;
+    connection.guesses = readings_ ? readings_->trials.get_guesses() : binding::Guesses();
+    connection.guesses.applied = previous.applied;
+    connection.guesses.aligned = previous.aligned;
+    if (get_literal_part() != LiteralPart::Nothing)
+      connection.guesses.literal = binding::kNumberGuesses;
   }
   do {
     const ByteView input = connection.authentication_skipper.filter_message(
@@ -210,6 +250,10 @@ bool ScreenedSession::send_inputs(Connection& connection) {
     const std::optional<Bytes> translated =
         translate_input(connection, translate_login(connection, input));
     if (!translated) return false;
+    connection.has_translated_binary_input |=
+        *translated != input && binding::has_binary_header(input);
+    step_->has_number_guess |=
+        (connection.guesses.applied & binding::kNumberGuesses) != 0 && *translated != input;
     connection.socket.send_input(*translated);
     if (!connection.socket.is_datagram()) return true;
     context_.datagram_budget_bytes -=
@@ -231,6 +275,8 @@ Bytes ScreenedSession::translate_login(Connection& connection, ByteView input) {
 
 std::optional<Bytes> ScreenedSession::translate_input(Connection& connection, ByteView input) {
   const screening_wire::Request& request = requests_.front();
+  if (get_literal_part() == LiteralPart::BinaryInput && binding::has_binary_header(input))
+    return Bytes(input);
   // The guard repeats a lost request with the sessions that issued its tokens.
   if (request.session_id() != 0 && !step_->is_history &&
       context_.translator.take_evicted_tokens(connection.scope, input))
@@ -268,6 +314,13 @@ void ScreenedSession::compare_replies(Connection& connection) {
 }
 
 void ScreenedSession::finish_step() {
+  // A guess may have broken the framing of the request, which has then not run.
+  if (step_->has_number_guess && !step_->is_history && requests_.front().session_id() != 0 &&
+      !step_->connection->socket.is_datagram()) {
+    ReplicaConnection& socket = step_->connection->socket;
+    socket.complete_reply();
+    if (socket.is_closed() || !socket.has_reply()) result_.set_is_refused(true);
+  }
   if (const ReplicaConnection& socket = step_->connection->socket; !step_->is_end_of_input) {
     result_.set_has_reply(socket.is_settled());
     const bool is_reset = socket.is_reset();
@@ -287,7 +340,7 @@ void ScreenedSession::abandon_step() {
   finish_step();
 }
 
-void ScreenedSession::record_round(const screening_wire::Result& round) {
+void ScreenedSession::record_round(const screening_wire::Result& round, bool is_only_step) {
   if (!step_->is_history) {
     if (round.has_pending_sleep()) result_.set_has_pending_sleep(true);
     for (const Bytes& signature : round.exec_signatures()) {
@@ -311,8 +364,8 @@ void ScreenedSession::record_round(const screening_wire::Result& round) {
     return;
   }
   result_.set_outcome(round.outcome());
+  result_.set_is_attributed(is_only_step);
   result_.set_bug_id(round.bug_id());
-  result_.set_hit_count(round.hit_count());
   result_.set_has_replica_ended(round.has_replica_ended());
   result_.set_is_at_end_of_input(step_->is_end_of_input);
   result_.set_has_reply(step_->connection->socket.is_settled());
@@ -326,25 +379,56 @@ void ScreenedSession::record_round(const screening_wire::Result& round) {
   if (is_incomplete) close_connections();
 }
 
+bool ScreenedSession::start_next_reading() {
+  using Step = binding::GuessTrials::Step;
+  const Connection* const connection = find_connection(0);
+  const binding::Guesses guesses = connection != nullptr ? connection->guesses : binding::Guesses();
+  const screening_wire::Outcome outcome = result_.outcome();
+  const bool has_failed = outcome == screening_wire::HIT || outcome == screening_wire::CRASH;
+  if ((!readings_ && guesses.applied == 0) || (!has_failed && outcome != screening_wire::CLEAN))
+    return false;
+  if (!readings_) readings_ = {binding::GuessTrials(requests_.front().needs_fresh_replica())};
+  auto& [trials, clean_result, failure, exec_signatures] = *readings_;
+  const bool is_probe = trials.is_probe();
+  if (!is_probe) {
+    exec_signatures.insert(result_.exec_signatures().begin(), result_.exec_signatures().end());
+    if (has_failed || trials.is_default_reading()) (has_failed ? failure : clean_result) = result_;
+  }
+  // A service that closes the connection has refused the number, even if later input fails.
+  const Step step = trials.record_run(guesses, has_failed && !(is_probe && result_.is_reopened()));
+  if (step == Step::Repeat) return true;
+  result_ = step == Step::ReportFailure ? failure : clean_result;
+  result_.mutable_exec_signatures()->Assign(exec_signatures.begin(), exec_signatures.end());
+  return false;
+}
+
 void ScreenedSession::finish_request() {
   const screening_wire::Request& request = requests_.front();
-  if (request.request_id() != 0) {
+  const bool is_isolated = request.session_id() == 0;
+  const bool resolves_guesses = is_isolated && request.resolves_guesses();
+  const Connection* const connection = find_connection(0);
+  const bool has_guesses = connection != nullptr && connection->guesses.applied != 0;
+  result_.set_has_guesses(has_guesses && !resolves_guesses);
+  // The verifier decides between the readings of a guess.
+  result_.set_reports_edges(request.needs_fresh_replica()
+                                ? context_.replica->reports_edges() && !has_guesses && !readings_ &&
+                                      result_.exec_signatures_size() <
+                                          LongLivedReplica::kMaxExecSignatureCount
+                                : context_.replica->has_edge_filter());
+  const bool is_finished = !resolves_guesses || !start_next_reading();
+  if (is_finished && request.request_id() != 0) {
     result_.set_request_id(request.request_id());
-    if (const Connection* connection = find_connection(0)) {
-      result_.set_applied_guesses(connection->guesses.applied);
-      result_.set_aligned_guesses(connection->guesses.aligned);
-      result_.set_adjacent_guesses(connection->guesses.adjacent);
-    }
-    result_.set_is_first_run(request_step_count_ == context_.replica_step_count &&
-                             !context_.replica->has_skipped_program());
-    *context_.results.add_results() = result_;
+    context_.results.add_results()->Swap(&result_);
   }
   result_.Clear();
-  if (request.ends_session() || request.session_id() == 0) close_connections();
-  needs_replacement_ |= request.replaces_replica();
-  requests_.pop_front();
+  if (request.ends_session()) context_.literal_parts.erase(request.session_id());
+  if (request.ends_session() || is_isolated) close_connections();
+  needs_replacement_ |= request.replaces_replica() || request.needs_fresh_replica();
   operation_index_ = 0;
   request_step_count_ = 0;
+  if (!is_finished) return;
+  readings_.reset();
+  requests_.pop_front();
 }
 
 void ScreenedSession::append_idle_connections(std::vector<ReplicaConnection*>& connections) {

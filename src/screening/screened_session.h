@@ -3,8 +3,11 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <set>
+#include <unordered_map>
 
 #include "binding/authentication_skipper.h"
+#include "binding/guess_trials.h"
 #include "binding/login_translator.h"
 #include "binding/translator.h"
 #include "screening/system_replica.h"
@@ -21,6 +24,9 @@ struct ScreenerContext {
   // What the round may still add to the receive buffer of a UDP service.
   std::ptrdiff_t datagram_budget_bytes = 0;
   std::uint64_t replica_step_count = 0;
+  // What a session keeps as the client sent it, because translation has cost it its connection.
+  enum class LiteralPart : std::uint8_t { Nothing, Numbers, BinaryInput };
+  std::unordered_map<std::uint64_t, LiteralPart> literal_parts;
 };
 
 // Runs the requests of one session in the replica, one step in each round. A step is one input, or
@@ -51,7 +57,7 @@ class ScreenedSession {
   // For a step whose input the replica does not read.
   void abandon_step();
   // Call it after each round of a step. A failure ends the step and usually its request.
-  void record_round(const screening_wire::Result& round);
+  void record_round(const screening_wire::Result& round, bool is_only_step);
 
   // Appends the open TCP connections that no step is using.
   void append_idle_connections(std::vector<ReplicaConnection*>& connections);
@@ -77,6 +83,8 @@ class ScreenedSession {
   [[nodiscard]] bool take_replacement() { return std::exchange(needs_replacement_, false); }
 
  private:
+  using LiteralPart = ScreenerContext::LiteralPart;
+
   struct Connection {
     Connection(ScreenerContext& context, std::uint64_t client_key,
                const screening_wire::Operation& operation)
@@ -92,6 +100,7 @@ class ScreenedSession {
     binding::LoginTranslator login_translator;
     binding::Guesses guesses;
     Bytes live_reply;
+    bool has_translated_binary_input = false;
     bool is_reopened = false;  // Its first input is from the middle of a session.
   };
 
@@ -101,7 +110,16 @@ class ScreenedSession {
     bool is_end_of_input = false;
     TimePoint start_time;
     bool was_consumed = false;  // At the previous check.
+    bool has_number_guess = false;
     StepWaits waits;
+  };
+
+  // The runs of a request with resolves_guesses.
+  struct Readings {
+    binding::GuessTrials trials;
+    screening_wire::Result clean_result;  // Of the default reading.
+    screening_wire::Result failure;
+    std::set<Bytes> exec_signatures;  // Of all readings.
   };
 
   [[nodiscard]] Connection* find_connection(std::uint32_t connection_index);
@@ -115,6 +133,9 @@ class ScreenedSession {
   // them, and is history just if the step is.
   [[nodiscard]] bool has_following_datagram() const;
   void skip_source(std::uint32_t connection_index);
+  [[nodiscard]] bool is_broken_by_guess(Connection& connection);
+  [[nodiscard]] LiteralPart get_literal_part() const;
+  void extend_literal_part(LiteralPart part);
   // Returns null if the session is lost.
   [[nodiscard]] Connection* prepare_connection(const screening_wire::Operation& operation);
   // Returns false if the session is lost.
@@ -123,6 +144,8 @@ class ScreenedSession {
   [[nodiscard]] Bytes translate_login(Connection& connection, ByteView input);
   void report_lost_session();
   void compare_replies(Connection& connection);
+  // Returns true after restarting the request with its next reading. Otherwise result_ is final.
+  [[nodiscard]] bool start_next_reading();
   void finish_request();
 
   ScreenerContext& context_;
@@ -139,6 +162,7 @@ class ScreenedSession {
   int operation_index_ = 0;
   std::uint64_t request_step_count_ = 0;
   TimePoint request_start_time_;
+  std::optional<Readings> readings_;  // From its first run with a guess.
 };
 
 }  // namespace tocsin

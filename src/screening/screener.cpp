@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <cmath>
 #include <thread>
 
 #include "platform/clock.h"
@@ -21,7 +20,9 @@ constexpr int kMaxYieldCount = 4;
 // How often work can move between tasks without escaping IdleScanner, before and after its reply.
 constexpr int kUnansweredHopCount = 5;
 constexpr int kAnsweredHopCount = 2;
-constexpr std::size_t kMaxBacklogRoundCount = 16;
+// A round may have one more step for this many since the last failure. So at most one step in this
+// many fails because of another.
+constexpr std::size_t kCleanStepCountPerRoundStep = 128;
 // A backlog of new sessions would otherwise exhaust the workers, or grow a pool that never shrinks.
 constexpr std::size_t kMaxRoundConnectionCount = 16;
 // How long history may extend a round for which other input waits.
@@ -34,9 +35,10 @@ constexpr Duration kUnreadTimeout = std::chrono::milliseconds(250);
 constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(250);
 // While the replica answers all input, it is polled this often for output on idle connections.
 constexpr Duration kDrainInterval = std::chrono::milliseconds(10);
-constexpr double kMaxFailedRoundShare = 0.1;
-constexpr Duration kSlowStepDuration = std::chrono::microseconds(500);
-constexpr double kSampleWeight = 1.0 / 128;
+// It fits the margin that the memory budget leaves for each replica.
+constexpr std::uint64_t kUnbudgetedSnapshotBytes = std::uint64_t{8} << 20;
+// Writing this much back takes about 40 ms.
+constexpr std::uint64_t kMaxSnapshotBytes = std::uint64_t{256} << 20;
 // A full batch of task events leaves no signal pending.
 constexpr Duration kMaxReceiveTimeout = std::chrono::seconds(1);
 constexpr Duration kExitIdleTimeout = std::chrono::milliseconds(2);
@@ -44,6 +46,21 @@ constexpr Duration kMaxExitDelay = std::chrono::milliseconds(500);
 
 bool has_no_step(const ScreenedSession* session) {
   return session->get_step_connection() == nullptr;
+}
+
+// A service initialises much on its first connection, and would do so again after each restore. No
+// client chooses this input, so a later hit is still that of its own session alone.
+screening_wire::Request make_warm_up_request(const screening_wire::Request& sample,
+                                             Protocol protocol) {
+  screening_wire::Request request;
+  if (protocol != Protocol::Tcp) return request;
+  const bool is_http = std::ranges::any_of(sample.operations(), [](const auto& operation) {
+    return operation.input().find(" HTTP/1.1\r\n") != Bytes::npos;
+  });
+  request.set_starts_session(true);
+  request.add_operations()->set_input(is_http ? "GET / HTTP/1.1\r\nHost: localhost\r\n\r\n" : "");
+  request.add_operations()->set_end_input(true);
+  return request;
 }
 
 }  // namespace
@@ -60,6 +77,11 @@ Result<bool> Screener::serve_round() {
     TOCSIN_RETURN_IF_ERROR(replace_replica());
     return send_results();
   }
+  // A service whose replica has ended once will probably end the next one too.
+  if (has_lost_replica_ && allowed_replica_count_ > 1 && !has_work() && !is_exit_requested()) {
+    used_replica_count_ = 2;
+    has_lost_replica_ = start_spare_replica(pool_, wait_descriptor_);
+  }
   if (!receive_requests()) return false;
   if (!context_.replica->has_ended()) start_steps();
   if (!round_sessions_.empty()) wait_until_idle();
@@ -69,8 +91,8 @@ Result<bool> Screener::serve_round() {
   if ((!context_.results.results().empty() || needs_heartbeat) && !send_results()) return false;
   finish_round();
   if (!needs_replacement_) return true;
-  context_.results.set_has_lost_sessions(true);
-  if (!send_results()) return false;
+  context_.results.set_has_lost_sessions(has_followed_session_);
+  if (has_followed_session_ && !send_results()) return false;
   TOCSIN_RETURN_IF_ERROR(replace_replica());
   return true;
 }
@@ -79,21 +101,60 @@ Result<> Screener::replace_replica() {
   screening_wire::Result loss;
   loss.set_outcome(screening_wire::LOST);
   loss.set_has_replica_ended(true);
-  for (ScreenedSession* session : std::exchange(round_sessions_, {})) session->record_round(loss);
+  for (ScreenedSession* session : std::exchange(round_sessions_, {}))
+    session->record_round(loss, /*is_only_step=*/false);
   for (auto& [session_id, session] : sessions_) session.close_connections();
   std::erase_if(sessions_, [](const auto& entry) { return !entry.second.has_requests(); });
   std::erase_if(busy_session_ids_, [this](std::uint64_t id) { return !sessions_.contains(id); });
-  context_.replica.reset();
+  has_lost_replica_ |= has_followed_session_;
+  needs_replacement_ = is_stalled_ = has_followed_session_ = false;
+  if (context_.replica && context_.replica->restore_checkpoint()) {
+    wait_until_idle();
+    if (context_.replica->has_ended()) TOCSIN_RETURN_IF_ERROR(start_replica());
+  } else {
+    TOCSIN_RETURN_IF_ERROR(start_replica());
+  }
   context_.translator = binding::Translator();
   context_.replica_step_count = 0;
+  return {};
+}
+
+Result<> Screener::start_replica() {
+  context_.replica.reset();
   pool_.recycle_replicas();
   TOCSIN_ASSIGN_OR_RETURN(frozen_replica, pool_.acquire());
-  TOCSIN_ASSIGN_OR_RETURN(replica, LongLivedReplica::start(std::move(frozen_replica), settings_));
+  TOCSIN_ASSIGN_OR_RETURN(replica, LongLivedReplica::start(std::move(frozen_replica), settings_,
+                                                           warm_up_request_.has_value()));
   context_.replica = std::move(replica);
-  needs_replacement_ = is_stalled_ = false;
   wait_until_idle();
   if (context_.replica->has_ended()) return make_error("the replica ended before its first input");
-  return {};
+  if (!warm_up_request_ || !context_.replica->take_checkpoint_attempt()) return {};
+  prepare_checkpoint();
+  if (context_.replica->get_round().outcome() == screening_wire::CLEAN) return {};
+  warm_up_request_->clear_operations();
+  return start_replica();
+}
+
+void Screener::prepare_checkpoint() {
+  ScreenedSession session(context_);
+  // The second TLS handshake resumes the first.
+  for (int count = 0; count < 2; ++count) session.add_request(*warm_up_request_);
+  while (session.has_requests() && !context_.replica->has_ended()) {
+    context_.datagram_budget_bytes = kRoundDatagramBytes;
+    session.prepare_step();
+    if (!session.start_step()) continue;
+    round_sessions_ = {&session};
+    wait_until_idle();
+    round_sessions_.clear();
+    session.finish_step();
+  }
+  session.close_connections();
+  wait_until_idle();
+  if (context_.replica->get_round().outcome() != screening_wire::CLEAN) return;
+  const std::uint64_t snapshot_bytes = context_.replica->make_checkpoint(
+      allowed_replica_count_ > 1 ? kMaxSnapshotBytes : kUnbudgetedSnapshotBytes);
+  if (snapshot_bytes > kUnbudgetedSnapshotBytes) used_replica_count_ = 2;
+  wait_until_idle();
 }
 
 Duration Screener::get_receive_timeout() const {
@@ -102,18 +163,16 @@ Duration Screener::get_receive_timeout() const {
 }
 
 bool Screener::receive_requests() {
-  const bool is_exit_requested = exit_deadline_ != TimePoint::max();
-  pollfd entry{static_cast<PolledSocket>(is_exit_requested ? channel_ : wait_descriptor_), POLLIN,
-               0};
+  const bool is_exiting = is_exit_requested();
+  pollfd entry{static_cast<PolledSocket>(is_exiting ? channel_ : wait_descriptor_), POLLIN, 0};
   context_.replica->wait_for_activity(
-      entry,
-      std::min(get_receive_timeout(), is_exit_requested ? kExitIdleTimeout : Duration::max()));
-  if (is_exit_requested) {
+      entry, std::min(get_receive_timeout(), is_exiting ? kExitIdleTimeout : Duration::max()));
+  if (is_exiting) {
     // A new screener first serves the input for which the guard has started it.
     const bool is_idle = entry.revents == 0 && !has_work() && has_received_input_;
     if (is_idle || get_current_time() >= exit_deadline_) return false;
   } else if (entry.revents != 0 && agent_channel_ >= 0 && wait_until_readable(agent_channel_, {})) {
-    exit_deadline_ = get_current_time() + kMaxExitDelay;
+    receive_allowance();
     return true;
   }
   if (entry.revents == 0) return true;
@@ -130,9 +189,12 @@ bool Screener::receive_requests() {
     if (!batch.ParseFromArray((*payload)->data(), static_cast<int>((*payload)->size())))
       return false;
     for (screening_wire::Request& request : *batch.mutable_requests()) {
+      if (request.needs_fresh_replica() && !warm_up_request_)
+        warm_up_request_ = make_warm_up_request(request, context_.replica->get_spec().protocol);
       ScreenedSession& session =
           sessions_.try_emplace(request.session_id(), context_).first->second;
       if (!session.has_requests()) busy_session_ids_.push_back(request.session_id());
+      if (request.expects_injection()) clean_step_count_ = 0;
       session.add_request(std::move(request));
     }
   }
@@ -140,19 +202,19 @@ bool Screener::receive_requests() {
   return length > 0;
 }
 
+void Screener::receive_allowance() {
+  screening_wire::Allowance allowance;
+  std::ignore = allowance.ParseFromString(receive_message(agent_channel_).value_or(""));
+  allowed_replica_count_ = allowance.replica_count();
+  if (used_replica_count_ > allowed_replica_count_)
+    exit_deadline_ = get_current_time() + kMaxExitDelay;
+}
+
 bool Screener::send_results() {
   const Result<> status = send_message(channel_, context_.results.SerializeAsString());
   context_.results.Clear();
   last_batch_time_ = get_current_time();
   return status.has_value();
-}
-
-// Every step of a round with a hit runs again in isolation, so frequent hits call for small rounds.
-// That does not hold for slow steps, which need the replica's concurrency.
-std::size_t Screener::get_max_step_count() const {
-  if (hit_share_ < kSampleWeight || slow_share_ > 0.5) return SIZE_MAX;
-  return std::max(1 + busy_session_ids_.size() / kMaxBacklogRoundCount,
-                  static_cast<std::size_t>(kMaxFailedRoundShare / hit_share_));
 }
 
 void Screener::start_steps() {
@@ -165,7 +227,7 @@ void Screener::start_steps() {
   context_.datagram_budget_bytes = kRoundDatagramBytes;
   // An input may repeat a value from any session's reply, so all replies are applied first.
   for (const std::uint64_t session_id : busy_session_ids_) sessions_.at(session_id).prepare_step();
-  std::size_t free_count = get_max_step_count();
+  std::size_t free_count = 1 + clean_step_count_ / kCleanStepCountPerRoundStep;
   std::size_t connection_count = std::min(unread_step_count_, kMaxRoundConnectionCount - 1);
   std::set<std::uint64_t> replaying_client_keys;
   for (const std::uint64_t session_id : busy_session_ids_) {
@@ -182,8 +244,10 @@ void Screener::start_steps() {
       if (context_.replica->is_full()) evict_connection(true);
     }
     if (!session.start_step()) continue;
-    context_.replica->set_isolation(session_id == 0);
+    context_.replica->set_isolation(session_id == 0 && sessions_.size() == 1);
+    has_followed_session_ |= session_id != 0;
     round_sessions_.push_back(&session);
+    ++clean_step_count_;
     last_progress_time_ = get_current_time();
     if (--free_count == 0) break;
   }
@@ -253,7 +317,7 @@ bool Screener::advance_histories() {
 // It sleeps on the input that was sent last, whose reply is usually the last one.
 void Screener::wait_until_idle() {
   LongLivedReplica& replica = *context_.replica;
-  replica.restart_limits();
+  replica.start_round(round_sessions_.size());
   TimePoint activity_time = get_current_time();
   replica.restart_scan();
   for (int yield_count = 0; !replica.has_ended();) {
@@ -289,16 +353,10 @@ void Screener::wait_until_idle() {
 void Screener::complete_steps() {
   using StepState = ScreenedSession::StepState;
   const std::size_t step_count = round_sessions_.size();
-  if (step_count > 0) {
-    const auto count = static_cast<double>(step_count);
-    hit_share_ = hit_share_ * std::pow(1 - kSampleWeight, count) +
-                 kSampleWeight * context_.replica->get_round().hit_count();
-    const bool is_slow = (get_current_time() - last_progress_time_) / count > kSlowStepDuration;
-    slow_share_ = std::lerp(slow_share_, is_slow ? 1.0 : 0.0, kSampleWeight);
-  }
+  if (context_.replica->get_round().outcome() != screening_wire::CLEAN) clean_step_count_ = 0;
   std::vector<ScreenedSession*> unread_sessions;
   for (ScreenedSession* session : round_sessions_) {
-    session->record_round(context_.replica->get_round());
+    session->record_round(context_.replica->get_round(), step_count == 1);
     if (session->get_step_connection() == nullptr) continue;
     const StepState state = session->check_step(sessions_.size() == 1);
     if (state == StepState::Complete) session->finish_step();

@@ -10,17 +10,18 @@ namespace tocsin {
 // Runs the guard's requests in one long-lived replica, and replaces the replica when it ends.
 // It works in rounds: it starts the next step of every session that has one, waits until the
 // replica is idle, and reports. A reply does not end a step, because a service can reach its bug
-// afterwards. Rounds grow with the load, so the cost of finding the replica idle is shared.
+// afterwards. Rounds grow with the load, so the cost of finding the replica idle is shared. After a
+// failure they have one step, so that the next failure names its request whichever thread had it.
 class Screener {
  public:
   // The references must outlive the screener.
   Screener(ReplicaPool& pool, const ScreenerSettings& settings, int guard_channel)
       : pool_(pool), settings_(settings), channel_(guard_channel) {}
 
-  // Once agent_channel is readable, serve_requests returns as soon as the screener is idle, or
+  // After an Allowance that the screener exceeds, serve_requests returns as soon as it is idle, or
   // after a short time of further work. wait_descriptor must be readable whenever either channel
   // is.
-  void watch_exit_request(int agent_channel, int wait_descriptor) {
+  void watch_allowances(int agent_channel, int wait_descriptor) {
     agent_channel_ = agent_channel;
     wait_descriptor_ = wait_descriptor;
   }
@@ -35,11 +36,15 @@ class Screener {
 
  private:
   [[nodiscard]] Result<> replace_replica();
+  [[nodiscard]] Result<> start_replica();
+  // For a replica that has seen no input.
+  void prepare_checkpoint();
   // These two return false once the channel is unusable.
   [[nodiscard]] bool receive_requests();
   [[nodiscard]] bool send_results();
+  void receive_allowance();
+  [[nodiscard]] bool is_exit_requested() const { return exit_deadline_ != TimePoint::max(); }
   [[nodiscard]] Duration get_receive_timeout() const;
-  [[nodiscard]] std::size_t get_max_step_count() const;
   void start_steps();
   // These two return true if that may have woken a task.
   bool transfer_data(bool includes_settled);
@@ -61,6 +66,9 @@ class Screener {
   int agent_channel_ = -1;
   int wait_descriptor_ = channel_;
   TimePoint exit_deadline_ = TimePoint::max();
+  std::uint32_t allowed_replica_count_ = 1;
+  std::uint32_t used_replica_count_ = 1;
+  bool has_lost_replica_ = false;  // One that followed sessions, since a spare failed to start.
   bool has_received_input_ = false;
   Bytes input_;
   ScreenerContext context_;
@@ -72,10 +80,13 @@ class Screener {
   TimePoint next_drain_time_;
   Duration scan_duration_{};           // Of the last scan that found the replica idle.
   std::size_t unread_step_count_ = 0;  // After the last round.
-  double hit_share_ = 0;               // Of recent steps.
-  double slow_share_ = 0;              // Of recent rounds.
+  // Since the last failure. A screener usually starts during an attack, so its start counts as one.
+  std::size_t clean_step_count_ = 0;
   bool is_stalled_ = false;            // Every step of the last round is waiting for a timeout.
+  bool has_followed_session_ = false;  // In this replica.
   bool needs_replacement_ = true;
+  // The input before a checkpoint. Set by the first request with needs_fresh_replica.
+  std::optional<screening_wire::Request> warm_up_request_;
 };
 
 }  // namespace tocsin

@@ -53,6 +53,8 @@ FileDescriptor ScreenerLauncher::activate_standby(const screening_wire::Setup& s
   for (const auto& process : processes_) {
     if (!process->standby_guard_channel.is_valid() || !process->child) continue;
     process->reservation->purpose = ReplicaPurpose::Screening;
+    process->reservation->max_spare_count = 1;
+    HostResources::get(io_context_).schedule_rebalance();
     process->channel->send_message(setup.SerializeAsString());
     return std::exchange(process->standby_guard_channel, {});
   }
@@ -73,6 +75,8 @@ Result<FileDescriptor> ScreenerLauncher::request_process(const OpaqueReplicaSpec
           .reserve_replica(service_,
                            setup.is_standby() ? ReplicaPurpose::Standby : ReplicaPurpose::Screening,
                            [this, entry] { handle_reservation_change(entry); });
+  (*entry)->reservation->max_spare_count =
+      supports_standby_screener() && !setup.is_standby() ? 1 : 0;
   return std::move(guard_sockets.first);
 }
 
@@ -83,14 +87,18 @@ void ScreenerLauncher::handle_reservation_change(ProcessList::iterator entry) {
   const bool is_standby = process.standby_guard_channel.is_valid();
   Result<> status;
   if (state == State::Granted) {
-    status = spawn_process(entry);
+    if (!process.child) status = spawn_process(entry);
+    screening_wire::Allowance allowance;
+    allowance.set_replica_count(1 + process.reservation->spare_count);
+    if (status && process.reservation->max_spare_count > 0)
+      process.channel->send_message(allowance.SerializeAsString());
   } else if (state == State::Denied && !is_standby) {
     status =
         make_error("{}", HostResources::get(io_context_).describe_denial(*process.reservation));
   } else if (state == State::Revoked && is_standby) {
     start_standby(OpaqueReplicaSpec(process.spec));
   } else if (state == State::Revoked) {
-    // Any message after the Setup asks the screener to exit. One that ignores it is killed.
+    // An empty Allowance asks the screener to exit. One that ignores it is killed.
     process.channel->send_message({});
     process.timer.expires_after(process.spec.settings.limits.startup_timeout);
     process.timer.async_wait(

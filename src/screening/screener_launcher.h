@@ -17,7 +17,7 @@ namespace tocsin {
 // The descriptor on which tocsin-screener finds its channel to the guard.
 inline constexpr int kScreenerGuardDescriptor = 4;
 
-// Whether this operating system's screener accepts Setup::is_standby.
+// Whether this operating system's screener accepts Setup::is_standby, and reads an Allowance.
 [[nodiscard]] bool supports_standby_screener();
 
 // Starts and owns the tocsin-screener processes of one service. A screener exits when the guard

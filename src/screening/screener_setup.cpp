@@ -14,7 +14,8 @@ Result<ScreenerSettings> receive_screener_settings(int channel, const ReplicaLim
   return ScreenerSettings{std::move(filters),
                           {setup.disabled_bug_ids().begin(), setup.disabled_bug_ids().end()},
                           limits,
-                          setup.is_standby()};
+                          setup.is_standby(),
+                          {setup.unchecked_locations().begin(), setup.unchecked_locations().end()}};
 }
 
 int report_screener_exit(int channel, const Result<>& status) {

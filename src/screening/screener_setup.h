@@ -13,6 +13,8 @@ struct ScreenerSettings {
   std::set<Bytes, std::less<>> disabled_bug_ids;
   ReplicaLimits limits;
   bool is_standby = false;
+  std::vector<std::string> unchecked_locations;
+  std::optional<ExecutionFilter> edge_filter;  // For the replicas of fresh runs.
 };
 
 [[nodiscard]] Result<ScreenerSettings> receive_screener_settings(int channel,

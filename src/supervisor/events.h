@@ -21,12 +21,13 @@ struct RunningService {
   int process_id = 0;
   // Cleared once the service may run another build; see BuildFlag. May be null.
   std::shared_ptr<const SharedFlag> build_flag;
-  // False under a supervisor of version 0.3.0, which can outlive the upgrade of its agent.
-  bool accepts_filter_updates = true;
   std::vector<BackendRoute> routes;
   // Ports of an attached service that its replicas do not open, such as "tcp port=21000".
   std::vector<std::string> unprotected_ports{};
   std::string monitor_version = TOCSIN_VERSION;  // Of the reporting process. Empty before 0.6.0.
+  std::string tls_error{};  // Why no TLS secret is exported, if it may use TLS.
+  // Each completes "the service ...", for a port on which it differs from its table.
+  std::vector<std::string> port_warnings{};
 };
 
 // A task of the live service faulted or aborted. A fault from which its handler recovers is not

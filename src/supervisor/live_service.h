@@ -29,6 +29,8 @@ struct LiveServiceHandlers {
   std::function<void(const std::string& reason)> on_partial_stop;
   // ExecutionFilterInstaller: a CriticalCall check has paused a call until send_exec_decision.
   std::function<void(const ExecQuery&)> on_exec_query;
+  // ServiceObserver: a new effect, which is only a reason to replay. These are rate-limited.
+  std::function<void(const Effect&)> on_effect{};
 };
 
 // Reports the service's starts, builds, crashes and execs. It never affects the service.
@@ -38,6 +40,8 @@ class ServiceObserver {
 
   // Reads the seed data again too. on_ready follows if either may have changed.
   virtual void update_replica_settings(const ReplicaSettings& settings) = 0;
+  // False while the reports may be outdated, because their source is alive but does not run.
+  [[nodiscard]] virtual bool is_responsive() const { return true; }
 };
 
 // Stops and starts the service.
@@ -70,6 +74,8 @@ class ExecutionFilterInstaller {
   // Null until the service cannot run without those filters. Then: the exceptions, with reasons.
   // The agent opens the gate for a new start only while this is not null.
   [[nodiscard]] virtual const std::map<BugId, std::string>* get_filter_failures() const = 0;
+  // The process that applies the filters, or 0 if it raises its priority itself.
+  [[nodiscard]] virtual int get_installer_process_id() const { return 0; }
 };
 
 struct LiveService {

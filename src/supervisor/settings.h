@@ -10,20 +10,19 @@
 
 namespace tocsin {
 
-// How one live service is run. At least one of `command`, `backend` and service_port is set.
+// How one live service is run.
 struct SupervisorSettings {
   std::string name;
   Protocol protocol = Protocol::Tcp;
-  // "{port}" stands for the private port. Empty if `tocsin exec` starts the service.
+  // "{port}" stands for the private port. Empty for a `unit` or `cgroup`.
   std::vector<std::string> command;
+  // Windows: instead of `command`, the name under which the service control manager runs it.
+  std::string windows_service;
   // The service's fixed private endpoint. Without it the supervisor chooses a free port.
   std::optional<Endpoint> backend;
   // With `command`: the directory (empty: the agent's) and additional NAME=VALUE variables.
   std::string working_directory;
   std::vector<std::string> environment;
-  // Without `command`: the name or ID of the user that may run `tocsin exec` for this service, in
-  // addition to root and the agent's own user.
-  std::string user;
   // The files and directories that neither the service nor its replicas can reach: the agent's
   // key, configuration, roster, data directory and control socket. The agent fills this in.
   std::vector<std::string> private_paths;
@@ -35,13 +34,8 @@ struct SupervisorSettings {
   std::string lock_directory;
   // If not 0, the port that the service asks for. It gets the private port, and cannot tell.
   std::uint16_t service_port = 0;
-  // A transparent guard has an IPv6 listener or a trusted proxy, and connects to ::1 for IPv6
-  // clients.
-  bool accepts_ipv6_clients = false;
-  bool has_only_ipv4_listeners = false;  // Set only with accepts_ipv6_clients.
-  bool expects_proxy_header = false;     // The guard starts each connection with one.
-  // A transparent guard has a UDP listener; see PacketInfoTranslator.
-  bool translates_packet_info = false;
+  // If not empty, the service expects a PROXY header, and this one describes a local client.
+  Bytes proxy_header;
   // Linux: the agent's data directory, for InstanceLock. The agent fills this in.
   std::string instance_directory;
   // Linux: a service does not start while this is set. The monitor fills this in.

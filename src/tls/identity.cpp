@@ -41,7 +41,10 @@ KeyType read_key_type(ByteView certificate) {
   const Certificate parsed(
       bio ? PEM_read_bio_X509(bio.get(), nullptr, nullptr, empty_passphrase.data()) : nullptr,
       X509_free);
-  const EVP_PKEY* key = parsed ? X509_get0_pubkey(parsed.get()) : nullptr;
+  return get_key_type(parsed ? X509_get0_pubkey(parsed.get()) : nullptr);
+}
+
+KeyType get_key_type(const EVP_PKEY* key) {
   KeyType type;
   const int algorithm = key == nullptr ? EVP_PKEY_NONE : EVP_PKEY_get_base_id(key);
   if (algorithm == EVP_PKEY_RSA || algorithm == EVP_PKEY_RSA_PSS) {

@@ -28,6 +28,7 @@ struct KeyType {
 // The type of the key of the first certificate in PEM text, or the default if that is unusable.
 // RSA keys count as 2048 or 3072 bits, because a longer one takes many seconds to generate.
 [[nodiscard]] KeyType read_key_type(ByteView certificate);
+[[nodiscard]] KeyType get_key_type(const EVP_PKEY* key);
 // A new key with a self-signed certificate.
 [[nodiscard]] Result<Identity> generate_identity(const KeyType& type = {});
 

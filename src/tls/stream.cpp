@@ -293,6 +293,11 @@ Bytes Stream::take_ciphertext() {
   return ciphertext;
 }
 
+// Only that message gives a client the server's signature algorithms.
+bool Stream::has_certificate_request() const {
+  return SSL_get_sigalgs(connection_.get(), -1, nullptr, nullptr, nullptr, nullptr, nullptr) > 0;
+}
+
 TlsParameters Stream::get_parameters() const {
   const char* name = SSL_get_servername(connection_.get(), TLSEXT_NAMETYPE_host_name);
   return {name == nullptr ? "" : name, get_application_protocol()};

@@ -82,6 +82,8 @@ class Stream {
     return has_offered_ticket_ && !is_established_ && !error_.empty();
   }
   [[nodiscard]] bool has_received_close_notify() const { return has_received_close_notify_; }
+  // For a client, which never has a certificate.
+  [[nodiscard]] bool has_certificate_request() const;
   // Not empty once the stream has failed. It then transfers no more plain text.
   [[nodiscard]] const std::string& get_error() const { return error_; }
   // These two are for an established stream from accept().

@@ -11,7 +11,8 @@
 namespace tocsin {
 
 struct TraceOptions {
-  bool half_close = true;  // TCP: send FIN once the last message is consumed.
+  bool half_close = true;         // TCP: send FIN once the last message is consumed.
+  std::uint8_t socket_index = 0;  // See MessageRoute.
   // Without it the input has no expressions, so a trace of any length needs little memory.
   bool tracks_input = true;
   // The critical-call policy: returning true ends the trace with a function argument violation.

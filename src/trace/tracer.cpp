@@ -52,11 +52,14 @@ Result<Trace> Tracer::trace_session(Replica& replica, const Session& session,
   const std::uint64_t initial_lifted_count = blocks.get_lifted_instruction_count();
   TraceState state(options);
   TaskScheduler scheduler(state, *caches_, replica, session);
-  Result<ReplayOutcome> outcome = replica.replay(session, {.half_close = options.half_close,
-                                                           .timeout = options.timeout,
-                                                           .work_limit = options.work_limit,
-                                                           .stop_handler = &scheduler,
-                                                           .skips_long_sleeps = true});
+  ReplayScript script{session};
+  if (options.socket_index != 0)
+    script.layout.routes.assign(session.size(), {.socket_index = options.socket_index});
+  Result<ReplayOutcome> outcome = replica.replay_script(script, {.half_close = options.half_close,
+                                                                 .timeout = options.timeout,
+                                                                 .work_limit = options.work_limit,
+                                                                 .stop_handler = &scheduler,
+                                                                 .skips_long_sleeps = true});
   blocks.trim_blocks(kMaxRetainedBlockCount);
   if (!outcome) return forward_error(outcome);
 

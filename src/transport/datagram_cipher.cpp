@@ -14,6 +14,7 @@ constexpr std::size_t kHeaderBytes = DatagramCipher::kSenderBytes + kNonceBytes;
 constexpr std::size_t kTagBytes = crypto_aead_chacha20poly1305_ietf_ABYTES;
 constexpr ByteView kKeyLabel = "tocsin datagram key 1";
 constexpr ByteView kOwnMacLabel = "tocsin own message 1";
+constexpr ByteView kPeerMacLabel = "tocsin peer message 1";
 
 const unsigned char* get_data(ByteView bytes) {
   return reinterpret_cast<const unsigned char*>(bytes.data());
@@ -23,6 +24,14 @@ const unsigned char* get_data(ByteView bytes) {
 unsigned char* extend_bytes(Bytes& bytes, std::size_t byte_count) {
   bytes.resize(bytes.size() + byte_count);
   return reinterpret_cast<unsigned char*>(bytes.data() + bytes.size() - byte_count);
+}
+
+Bytes compute_mac(const std::array<unsigned char, 32>& key, ByteView label, ByteView message) {
+  const Bytes input = Bytes(label).append(message);
+  Bytes mac;
+  crypto_generichash(extend_bytes(mac, kTagBytes), kTagBytes, get_data(input), input.size(),
+                     key.data(), key.size());
+  return mac;
 }
 
 }  // namespace
@@ -104,11 +113,12 @@ std::uint64_t DatagramCipher::get_stream_id(ByteView datagram) {
 void DatagramCipher::restart_stream() { randombytes_buf(nonce_.data(), nonce_.size()); }
 
 Bytes DatagramCipher::compute_own_mac(ByteView message) const {
-  const Bytes input = Bytes(kOwnMacLabel).append(message);
-  Bytes mac;
-  crypto_generichash(extend_bytes(mac, kTagBytes), kTagBytes, get_data(input), input.size(),
-                     secret_key_.data(), secret_key_.size());
-  return mac;
+  return compute_mac(secret_key_, kOwnMacLabel, message);
+}
+
+std::optional<Bytes> DatagramCipher::compute_peer_mac(HostIndex peer, ByteView message) {
+  const std::optional<Key>& key = get_peer_state(peer).key;
+  return key ? std::optional(compute_mac(*key, kPeerMacLabel, message)) : std::nullopt;
 }
 
 bool DatagramCipher::verify_own_mac(ByteView message, ByteView mac) const {

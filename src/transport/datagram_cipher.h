@@ -61,6 +61,8 @@ class DatagramCipher {
   // 16 bytes that only a holder of this host's key can compute.
   [[nodiscard]] Bytes compute_own_mac(ByteView message) const;
   [[nodiscard]] bool verify_own_mac(ByteView message, ByteView mac) const;
+  // 16 bytes under the key shared with `peer`. Absent if its key is not a valid curve point.
+  [[nodiscard]] std::optional<Bytes> compute_peer_mac(HostIndex peer, ByteView message);
 
  private:
   using Key = std::array<unsigned char, 32>;

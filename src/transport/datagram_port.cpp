@@ -115,6 +115,12 @@ void DatagramPort::send_datagram(HostIndex peer, const std::optional<Endpoint>& 
   send_output_to_host(peer, observed_address);
 }
 
+void DatagramPort::send_introduction(const PublicKey& key, const Endpoint& destination,
+                                     ByteView payload) {
+  const std::optional<SocketAddress> address = parse_socket_address(destination);
+  if (address && seal_introduction(key.get_bytes(), payload)) send_output(*address);
+}
+
 bool DatagramPort::seal_introduction(ByteView key, ByteView message) {
   output_.assign(1, kIntroductionType);
   return cipher_.seal_introduction(key, message, output_);
@@ -257,11 +263,17 @@ bool DatagramPort::dispatch_datagram(ByteView datagram, const SocketAddress& sou
 
 bool DatagramPort::dispatch_introduction(ByteView body, const SocketAddress& source) {
   const std::optional<ByteView> key = cipher_.find_introduced_key(body);
-  return key &&
-         (cipher_.has_cached_key(*key) ||
-          other_source_budget_.try_take_tokens(get_current_time())) &&
-         cipher_.open_introduction(body, payload_) &&
-         roster_transfer_->handle_message(*key, source, payload_);
+  if (!key ||
+      !(cipher_.has_cached_key(*key) || other_source_budget_.try_take_tokens(get_current_time())) ||
+      !cipher_.open_introduction(body, payload_)) {
+    return false;
+  }
+  if (static_cast<std::uint8_t>(payload_.front()) < kFirstUserIntroductionType)
+    return roster_transfer_->handle_message(*key, source, payload_);
+  if (!introduction_handler_) return false;
+  introduction_handler_(PublicKey::from_bytes(*key).value(),
+                        make_peer_endpoint(source.address(), source.port()), payload_);
+  return true;
 }
 
 bool DatagramPort::dispatch_clone_message(ByteView body, const SocketAddress& source) {

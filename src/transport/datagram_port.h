@@ -20,7 +20,7 @@ namespace tocsin {
 // Exchanges datagrams with roster hosts on the peer port. Not thread-safe.
 //
 // A UDP payload starts with 1 for DatagramSecurity::Plain, 2 for what DatagramCipher seals, 3 for
-// an introduction with a message of RosterTransfer, 4 for a CloneBroker's sealed invitation, or 5
+// an introduction, for RosterTransfer or the user, 4 for a CloneBroker's sealed invitation, or 5
 // for a message of CloneProbe. Junk gets no reply and no log entry. It costs one authentication at
 // most, and reading yields to other events after every 64 datagrams.
 //
@@ -39,7 +39,14 @@ class DatagramPort : public std::enable_shared_from_this<DatagramPort> {
   // so does another address from which a sealed datagram of `peer` came in the last three minutes.
   void send_datagram(HostIndex peer, const std::optional<Endpoint>& observed_address,
                      ByteView payload, DatagramSecurity security);
+  [[nodiscard]] std::optional<Bytes> compute_peer_mac(HostIndex peer, ByteView message) {
+    return cipher_.compute_peer_mac(peer, message);
+  }
   void send_roster_offer(HostIndex peer) { roster_transfer_->send_offer(peer); }
+  void send_introduction(const PublicKey& key, const Endpoint& destination, ByteView payload);
+  void set_introduction_handler(IntroductionHandler handler) {
+    introduction_handler_ = std::move(handler);
+  }
 
   [[nodiscard]] const DatagramCounters& get_counters() const { return counters_; }
   // The address that this host's packets should leave from. It may be unspecified.
@@ -93,6 +100,7 @@ class DatagramPort : public std::enable_shared_from_this<DatagramPort> {
   asio::steady_timer address_timer_{io_context_};
   std::uint8_t dscp_;
   DatagramHandler handler_;
+  IntroductionHandler introduction_handler_;
   std::shared_ptr<RosterTransfer> roster_transfer_;
   DatagramCounters counters_;
   std::unordered_map<HostIndex, UnlistedSource> unlisted_sources_;

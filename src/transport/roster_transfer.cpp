@@ -43,9 +43,15 @@ Bytes encode_message(MessageType type, std::uint64_t version, std::size_t number
 
 void RosterTransfer::set_roster(std::shared_ptr<const Roster> roster,
                                 std::optional<HostIndex> self) {
-  roster_ = std::move(roster);
+  const auto previous = std::exchange(roster_, std::move(roster));
   self_ = self;
-  uploads_.clear();
+  // Transfers continue if only the issuer's supplement has changed.
+  const bool is_same_version = previous && previous->get_version() == roster_->get_version();
+  for (const auto& [index, upload] : std::exchange(uploads_, {})) {
+    const auto peer = roster_->find_host_by_prefix(previous->get_public_key_bytes(index));
+    if (peer && is_same_version) uploads_[*peer] = upload;
+  }
+  if (is_same_version) return;
   listed_downloads_.clear();
   unlisted_downloads_.clear();
 }

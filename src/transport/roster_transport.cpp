@@ -4,7 +4,6 @@
 #include <asio/post.hpp>
 #include <utility>
 
-#include "common/digest.h"
 #include "platform/clock.h"
 #include "platform/random.h"
 
@@ -25,8 +24,7 @@ Endpoint get_peer_address(const Link& link) {
 }
 
 RosterIdentity identify_roster(const Roster& roster) {
-  return {roster.get_version(),
-          load_big_endian<std::uint64_t>(compute_sha256(roster.get_encoding()).as_bytes())};
+  return {roster.get_version(), load_big_endian<std::uint64_t>(roster.get_digest().as_bytes())};
 }
 
 }  // namespace
@@ -64,6 +62,7 @@ RosterTransport::RosterTransport(asio::io_context& io_context, std::shared_ptr<L
           io_context, std::move(cipher), context_->limits.dscp, handlers_.on_datagram,
           handlers_.on_roster, [this] { report_warning(describe_clone()); })) {
   own_hello_.roster = identify_roster(*roster_);
+  datagram_port_->set_introduction_handler(handlers_.on_introduction);
   context_->owner = this;
 }
 

@@ -27,7 +27,14 @@ class RosterTransport final : public Transport, private LinkOwner {
   [[nodiscard]] std::size_t get_queued_bytes(HostIndex index) const override;
   [[nodiscard]] bool is_delivery_stalled(HostIndex index) const override;
   void send_datagram(HostIndex index, ByteView payload, DatagramSecurity security) override;
+  std::optional<Bytes> compute_peer_mac(HostIndex index, ByteView message) override {
+    return datagram_port_->compute_peer_mac(index, message);
+  }
   void send_roster_offer(HostIndex index) override { datagram_port_->send_roster_offer(index); }
+  void send_introduction(const PublicKey& key, const Endpoint& destination,
+                         ByteView payload) override {
+    datagram_port_->send_introduction(key, destination, payload);
+  }
   void set_roster(std::shared_ptr<const Roster> roster) override;
   [[nodiscard]] std::vector<HostIndex> list_connected_peers() const override;
   [[nodiscard]] Endpoint get_listen_endpoint() const override;

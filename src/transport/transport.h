@@ -45,6 +45,12 @@ struct TransportLimits {
 // `sender` is absent for DatagramSecurity::Plain. `payload` is valid only during the call.
 using DatagramHandler = std::function<void(std::optional<HostIndex> sender, ByteView payload)>;
 
+// An introduction is a datagram that is sealed between any two keys, enrolled or not. It may be a
+// replay. The transport uses those whose payload starts with a lower byte than this.
+inline constexpr std::uint8_t kFirstUserIntroductionType = 0x10;
+using IntroductionHandler =
+    std::function<void(const PublicKey& sender, const Endpoint& source, ByteView payload)>;
+
 // Handlers run on the event loop, never inside a call to the Transport, and may call it.
 // For each peer, on_message occurs only between on_connected and on_disconnected.
 struct TransportHandlers {
@@ -54,7 +60,8 @@ struct TransportHandlers {
   std::function<void(HostIndex, const std::string& reason)> on_disconnected;
   // `message` is valid only during the call.
   std::function<void(HostIndex, ByteView message)> on_message;
-  DatagramHandler on_datagram;  // Optional.
+  DatagramHandler on_datagram;          // Optional.
+  IntroductionHandler on_introduction;  // Optional.
   // Optional. Untrusted bytes that a peer offered as a newer roster.
   std::function<void(Bytes encoding)> on_roster;
   // Optional. A condition for the operator's log: a malformed peer message, an unknown or cloned
@@ -118,9 +125,13 @@ class Transport {
 
   // Needs no link, and may be lost. `payload` has 1..kMaxDatagramBytes bytes.
   virtual void send_datagram(HostIndex peer, ByteView payload, DatagramSecurity security) = 0;
+  // See DatagramCipher::compute_peer_mac.
+  [[nodiscard]] virtual std::optional<Bytes> compute_peer_mac(HostIndex peer, ByteView message) = 0;
   // Offers the roster by datagram. A peer with an older one fetches it, even if that lacks this
   // host.
   virtual void send_roster_offer(HostIndex peer) = 0;
+  virtual void send_introduction(const PublicKey& key, const Endpoint& destination,
+                                 ByteView payload) = 0;
 
   // Keeps established links by key, and from now on uses the indexes of `roster`. Closes the links
   // of removed keys and cancels all dials, without on_disconnected.

@@ -1,9 +1,12 @@
 #include "verifier/call_review.h"
 
 #include <algorithm>
+#include <bitset>
 #include <cctype>
 #include <span>
 
+#include "binding/text_fields.h"
+#include "verifier/effect_proof.h"
 #include "verifier/encoding_models.h"
 #include "verifier/session_input.h"
 
@@ -50,6 +53,22 @@ bool has_same_layout(const ExecCall& left, const ExecCall& right) {
                             });
 }
 
+// Returns the windows that have many different bytes, and some that are not text, or are the
+// letters and digits of one encoded value.
+std::vector<InputRange> list_opaque_ranges(ByteView input) {
+  constexpr std::size_t kWindowBytes = 16;
+  std::vector<InputRange> ranges;
+  for (std::size_t offset = 0; offset + kWindowBytes <= input.size(); ++offset) {
+    const ByteView window = input.substr(offset, kWindowBytes);
+    std::bitset<256> bytes;
+    for (const unsigned char byte : window) bytes.set(byte);
+    if (2 * bytes.count() >= kWindowBytes && (!std::ranges::all_of(window, binding::is_text_byte) ||
+                                              std::ranges::all_of(window, binding::is_word_byte)))
+      ranges.push_back({offset, offset + kWindowBytes});
+  }
+  return ranges;
+}
+
 // Changes the input where it holds parts of one call, and observes what a replica then runs.
 class CallMutator {
  public:
@@ -91,6 +110,23 @@ class CallMutator {
       if (single_effect == Effect::ChangesName) return true;
     }
     return false;
+  }
+
+  // Whether compressed, encrypted or checksummed input may hold the name. It may if the build has
+  // the first program's name but not this one, and the call needs bytes that could hide it.
+  Result<bool> may_hide_name(std::size_t name_index) {
+    if (name_index < 2 || is_shell_marker(names_[name_index]) || !is_build_word(names_[1].text) ||
+        is_build_word(names_[name_index].text))
+      return false;
+    Bytes input = input_;
+    for (const InputRange& range : list_opaque_ranges(input_))
+      input.replace(range.begin, range.end - range.begin, range.end - range.begin, 'x');
+    if (input == input_) return false;
+    TOCSIN_ASSIGN_OR_RETURN(outcome, replayer_.replay_script(replace_input(script_, input)));
+    return std::ranges::none_of(outcome.exec_calls, [&](const ObservedExec& other) {
+      return std::ranges::count(list_program_names(to_exec_call(other)), names_[name_index].text,
+                                &SourceText::text) > 0;
+    });
   }
 
   // Whether the service runs the same programs with other arguments for other input.
@@ -142,6 +178,15 @@ class CallMutator {
 
  private:
   enum class Effect : std::uint8_t { KeepsName, ChangesName, RemovesCall };
+
+  [[nodiscard]] bool is_build_word(const std::string& name) const {
+    const ReplayBackend& backend = replayer_.get_backend();
+    const std::string_view word = get_program_file_name(name);
+    return backend.is_code_word(word, /*includes_c_library=*/false) ||
+           std::ranges::any_of(backend.list_configuration_texts(), [&](const auto& text) {
+             return text.content.find(word) != Bytes::npos;
+           });
+  }
 
   // Whether the call loses a redirection once the input no longer has its operator.
   Result<std::optional<bool>> is_redirection_chosen(const SourceText& marker) {
@@ -242,6 +287,10 @@ Result<bool> has_chosen_program(CallMutator& mutator, const ObservedExec& call, 
   for (std::size_t index = first_index; index < names.size(); ++index) {
     if (std::ranges::count(policy.allowed_programs, names[index].text) > 0) continue;
     TOCSIN_ASSIGN_OR_RETURN(is_chosen, mutator.is_name_chosen(index));
+    if (is_chosen == false && risk == CallRisk::High) {
+      TOCSIN_ASSIGN_OR_RETURN(is_hidden, mutator.may_hide_name(index));
+      is_chosen = is_hidden;
+    }
     // Away from the proven bugs, a whole command can be a feature for trusted clients.
     const std::size_t offset = names[index].offsets.front();
     if (is_chosen.value_or(risk != CallRisk::Low))
@@ -297,6 +346,7 @@ std::optional<std::uint64_t> find_replaced_signature(Replayer& replayer, ReplayS
 
 Result<CallReview> review_call(Replayer& replayer, const ReplayScript& script, const ExecCall& call,
                                CallRisk risk, const KnownBugs& known_bugs) {
+  if (is_effect_type(call.type)) return review_effect(replayer, script, to_effect(call));
   const CallPolicy& policy = replayer.get_call_policy();
   TOCSIN_ASSIGN_OR_RETURN(observation, replayer.observe_script(script, /*inspects_heap=*/false));
   const std::vector<ObservedExec> calls = observation.outcome.exec_calls;
@@ -337,6 +387,12 @@ Result<CallReview> review_call(Replayer& replayer, const ReplayScript& script, c
   }
   TOCSIN_ASSIGN_OR_RETURN(is_variable, mutator.has_variable_arguments());
   return CallReview{is_variable ? CallEvidence::VariableDesign : CallEvidence::Design};
+}
+
+Result<bool> may_have_chosen_program(Replayer& replayer, const ReplayScript& script,
+                                     const ObservedExec& call) {
+  CallMutator mutator(replayer, script, call);
+  return has_chosen_program(mutator, call, CallRisk::High, replayer.get_call_policy());
 }
 
 CallProfile derive_call_profile(Replayer& replayer, const ReplayScript& challenge,

@@ -16,6 +16,11 @@ struct CallReview {
                                              const ExecCall& call, CallRisk risk,
                                              const KnownBugs& known_bugs);
 
+// Whether a program of a replay's `call` changes with the input of `script`, or replays cannot
+// tell.
+[[nodiscard]] Result<bool> may_have_chosen_program(Replayer& replayer, const ReplayScript& script,
+                                                   const ObservedExec& call);
+
 // `proof` has a program, which the input `challenge` has named.
 [[nodiscard]] CallProfile derive_call_profile(Replayer& replayer, const ReplayScript& challenge,
                                               const Proof& proof);

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "call_policy/call_policy.h"
+#include "effects/effect_class.h"
 #include "sandbox/replay_outcome.h"
 #include "trace/trace.h"
 #include "verifier/verdict.h"
@@ -32,7 +33,8 @@ struct CandidateViolation {
   bool is_injected = false;
   // The path is relative to a directory that confines it, so a challenge must make it absolute.
   bool needs_absolute_path = false;
-  std::string original_file_name{};  // Of the program that the unmodified input names.
+  std::string original_file_name{};         // Of the program that the unmodified input names.
+  std::optional<EffectCandidate> effect{};  // Set for an effect type, which needs only `bug` too.
 };
 
 [[nodiscard]] Bytes get_values(const TracedBytes& bytes);

@@ -4,6 +4,7 @@
 #include <map>
 #include <span>
 
+#include "binding/text_fields.h"
 #include "verifier/masked_bytes.h"
 #include "verifier/traced_model.h"
 
@@ -129,13 +130,15 @@ std::vector<EncodingMatch> find_sink_encodings(ByteView input,
 
 std::vector<ChallengePlan> make_encoding_plans(const Observation& observation,
                                                const CandidateViolation& candidate,
-                                               const std::vector<EncodingMatch>& matches) {
+                                               const std::vector<EncodingMatch>& matches,
+                                               bool decodes_text) {
   std::vector<ChallengePlan> plans;
   const ByteView input = observation.input;
   const std::size_t quote_index =
       matches.empty() ? ByteView::npos : input.rfind('"', matches.front().input_begin);
   const bool prefers_text =
       is_printable_ascii(get_values(candidate.sink)) ||
+      (decodes_text && std::ranges::all_of(input, binding::is_text_byte)) ||
       (quote_index != ByteView::npos &&
        is_printable_ascii(input.substr(quote_index, matches.front().input_end - quote_index)));
   for (const SinkAlphabet& alphabet : list_guessed_alphabets(candidate.bug.type, prefers_text)) {

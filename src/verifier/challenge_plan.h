@@ -25,8 +25,9 @@ struct ChallengePlan {
 
 [[nodiscard]] std::vector<EncodingMatch> find_sink_encodings(ByteView input,
                                                              const CandidateViolation& candidate);
+// With decodes_text, the service probably turns text into strings of Unicode characters.
 [[nodiscard]] std::vector<ChallengePlan> make_encoding_plans(
     const Observation& observation, const CandidateViolation& candidate,
-    const std::vector<EncodingMatch>& matches);
+    const std::vector<EncodingMatch>& matches, bool decodes_text);
 
 }  // namespace tocsin

@@ -49,7 +49,7 @@ class Challenger {
         proof_{.bug = candidate.bug} {}
 
   Result<bool> prove_candidate() {
-    if (candidate_.bug.type == ViolationType::BufferOverflow ||
+    if (candidate_.bug.type == ViolationType::BufferOverflow || candidate_.effect ||
         !claim_.accepts_type(candidate_.bug.type))
       return false;
     for (const ChallengePlan& plan : make_traced_plans(observation_, candidate_)) {
@@ -57,7 +57,9 @@ class Challenger {
     }
     for (const Encoding family : {Encoding::Raw, Encoding::Added, Encoding::Xored}) {
       TOCSIN_ASSIGN_OR_RETURN(matches, guess_encodings(family));
-      for (const ChallengePlan& plan : make_encoding_plans(observation_, candidate_, matches)) {
+      for (const ChallengePlan& plan :
+           make_encoding_plans(observation_, candidate_, matches,
+                               replayer_.get_backend().get_profile().has_generated_code)) {
         if (Result<bool> result = run_plan(plan); !result || *result) return result;
       }
     }

@@ -6,26 +6,32 @@
 
 namespace tocsin {
 
-std::optional<std::string> describe_divergence(const ReplayScript& script,
-                                               const ReplayOutcome& outcome) {
-  constexpr std::size_t kQuotedBytes = 80;
-  if (outcome.end == ReplayEnd::LimitExceeded || outcome.end == ReplayEnd::Timeout)
-    return "the replay exceeded " + outcome.detail;
-  // A reply that overtakes the next request can be attributed to either.
-  if (outcome.end == ReplayEnd::Completed && !script.recorded_replies.empty() &&
-      count_session_bytes(outcome.replies) == count_session_bytes(script.recorded_replies) &&
-      !std::ranges::equal(outcome.replies, script.recorded_replies, {}, &Bytes::size,
-                          &Bytes::size)) {
-    return std::nullopt;
-  }
+bool have_shifted_replies(const ReplayScript& script, const ReplayOutcome& outcome) {
+  return outcome.end == ReplayEnd::Completed && !script.recorded_replies.empty() &&
+         count_session_bytes(outcome.replies) == count_session_bytes(script.recorded_replies) &&
+         !std::ranges::equal(outcome.replies, script.recorded_replies, {}, &Bytes::size,
+                             &Bytes::size);
+}
+
+bool is_login_withheld(const ReplayScript& script, const ReplayOutcome& outcome,
+                       std::size_t reply_index) {
   const Session& sent = outcome.sent_script.messages;
   const auto is_withheld = [&](std::size_t index) {
     return index < std::min(sent.size(), script.messages.size()) && sent[index].empty() &&
            !script.messages[index].empty();
   };
+  return is_withheld(reply_index) || is_withheld(reply_index + 1);
+}
+
+std::optional<std::string> describe_divergence(const ReplayScript& script,
+                                               const ReplayOutcome& outcome) {
+  constexpr std::size_t kQuotedBytes = 80;
+  if (outcome.end == ReplayEnd::LimitExceeded || outcome.end == ReplayEnd::Timeout)
+    return "the replay exceeded " + outcome.detail;
+  if (have_shifted_replies(script, outcome)) return std::nullopt;
   for (std::size_t index = 0;
        index < std::min(script.recorded_replies.size(), outcome.replies.size()); ++index) {
-    if (is_withheld(index) || is_withheld(index + 1)) continue;  // A client's login, or its prompt.
+    if (is_login_withheld(script, outcome, index)) continue;
     // Only the start of a reply is recorded.
     const Bytes& recorded = script.recorded_replies[index];
     const ByteView reply = outcome.replies[index];

@@ -4,7 +4,14 @@
 
 namespace tocsin {
 
-// Returns std::nullopt if the replica got as far with a recorded script as the live service did.
+// A reply that overtakes the next request can be attributed to either, but the total stays.
+[[nodiscard]] bool have_shifted_replies(const ReplayScript& script, const ReplayOutcome& outcome);
+// Whether that reply answers or prompts a client's login which the replay has not sent.
+[[nodiscard]] bool is_login_withheld(const ReplayScript& script, const ReplayOutcome& outcome,
+                                     std::size_t reply_index);
+
+// Returns std::nullopt if each reply has the shape of the recorded one. That is stricter than
+// measure_fidelity, which also accepts a reply that lacks the live service's data.
 [[nodiscard]] std::optional<std::string> describe_divergence(const ReplayScript& script,
                                                              const ReplayOutcome& outcome);
 

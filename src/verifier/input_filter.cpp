@@ -35,6 +35,10 @@ Bytes generate_matching_input(const SpecificFilter& filter) {
 Filter make_proof_filter(Replayer& replayer, const ReplayScript& script, Proof proof) {
   complete_violation(replayer, script, proof);
   Filter filter = make_script_filter(proof.bug, script);
+  if (proof.violation.effect) {
+    filter.execution = make_effect_filter(*proof.violation.effect);
+    return filter;
+  }
   // The sender chooses the values of `script`, and may choose ones that the checks must accept.
   const ReplayScript& exploit = proof.challenge.messages.empty() ? script : proof.challenge;
   filter.execution = replayer.get_backend()
@@ -53,6 +57,7 @@ Filter make_proof_filter(Replayer& replayer, const ReplayScript& script, Proof p
 
 Result<std::optional<Filter>> derive_input_filter(Replayer& replayer, Observation observation,
                                                   const Proof& proof) {
+  if (proof.canary) return std::nullopt;
   // Only input that crashes can be shortened natively.
   if (observation.trace && !observation.trace->has_data_flow && !proof.challenge.messages.empty()) {
     TOCSIN_ASSIGN_OR_RETURN(challenge, replayer.observe_script(proof.challenge, false));
@@ -61,18 +66,16 @@ Result<std::optional<Filter>> derive_input_filter(Replayer& replayer, Observatio
   if (!observation.trace) {
     observation = drop_unneeded_messages(replayer, std::move(observation),
                                          get_current_time() + kMinimisationTimeout);
-    TOCSIN_RETURN_IF_ERROR(replayer.add_trace(observation));
   }
+  // The guard would match the filter on other sockets, where the input may be harmless.
+  if (!observation.script.layout.empty()) return std::nullopt;
+  if (!observation.trace) TOCSIN_RETURN_IF_ERROR(replayer.add_trace(observation));
   if (!observation.trace || !observation.trace->violation || !observation.trace->has_data_flow)
     return std::nullopt;
   Filter filter = derive_filter(*observation.trace, observation.script.messages,
                                 observation.trace->violation->type, proof.bug.code_location);
   filter.type = proof.bug.type;
   if (!filter.specific) return std::nullopt;
-  // The guard would match the filter on the listening port, where the input means something else.
-  if (std::ranges::count(observation.script.layout.routes, kReplyPortListenerIndex,
-                         &MessageRoute::listener_index) > 0)
-    filter.can_block = false;
   for (std::size_t count = 0; count < kSampleCount && filter.can_block; ++count) {
     const ReplayScript sample =
         replace_input(observation.script, generate_matching_input(*filter.specific));

@@ -4,20 +4,23 @@
 #include <cctype>
 #include <deque>
 #include <functional>
-#include <map>
 #include <numeric>
+#include <set>
 #include <span>
 
 #include "binding/credential_values.h"
-#include "binding/request_values.h"
+#include "common/digest.h"
 #include "platform/clock.h"
 #include "verifier/challenger.h"
 
 namespace tocsin {
 namespace {
 
-constexpr std::size_t kMinBlankedWordBytes = 4;
 constexpr std::size_t kMaxTrialCount = 256;
+// Ends an optional search. With that many rejections in a row, nearly all that is left is needed.
+constexpr std::size_t kMaxRejectionCount = 8;
+// A slow host makes this many trials of values, however long they take.
+constexpr std::size_t kMinValueTrialCount = 64;
 constexpr std::ptrdiff_t kMaxRetainedCredentialBytes = 5;
 constexpr Duration kCredentialSearchTimeout = std::chrono::seconds(1);
 
@@ -34,12 +37,29 @@ bool has_same_effect(const Observation& trial, const Observation& original) {
   return describe_end(trial) == describe_end(original);
 }
 
+Result<Observation> observe_trial(Replayer& replayer, const ReplayScript& script,
+                                  const Observation& original) {
+  return replayer.observe_script(script, original.outcome.end == ReplayEnd::Completed);
+}
+
 std::optional<Observation> run_trial(Replayer& replayer, const ReplayScript& script,
                                      const Observation& original) {
-  Result<Observation> trial =
-      replayer.observe_script(script, original.outcome.end == ReplayEnd::Completed);
+  Result<Observation> trial = observe_trial(replayer, script, original);
   if (!trial || !has_same_effect(*trial, original)) return std::nullopt;
   return std::move(*trial);
+}
+
+// Heap damage can precede the connection that crashes, whereas a frame ends with its request.
+bool needs_last_connection(const ReplayOutcome& outcome) {
+  return outcome.end == ReplayEnd::HardeningAbort ||
+         (outcome.end == ReplayEnd::BadControlTransfer && outcome.transfer &&
+          outcome.transfer->kind == BranchKind::Return);
+}
+
+InputOffsets join_parts(std::span<const InputOffsets> parts) {
+  InputOffsets offsets;
+  for (const InputOffsets& part : parts) offsets.insert(offsets.end(), part.begin(), part.end());
+  return offsets;
 }
 
 std::optional<Observation> run_connection_trial(
@@ -68,79 +88,108 @@ ReplayScript scramble_orphaned_values(ReplayScript script, const std::vector<boo
   return script;
 }
 
+struct SearchLimits {
+  TimePoint deadline;
+  std::size_t max_rejection_count = kMaxTrialCount;  // In a row.
+  std::size_t min_trial_count = 1;                   // These ignore the deadline.
+};
+
+SearchLimits make_value_limits() {
+  return {get_current_time() + kCredentialSearchTimeout, kMaxTrialCount, kMinValueTrialCount};
+}
+
 // Calls try_removal for all the indices, and then, breadth first, for the halves of each part that
-// it rejects. Only the first call ignores the deadline.
-void bisect_removals(Indices indices, TimePoint deadline,
+// it rejects. Returns false if a limit has ended the search.
+bool bisect_removals(Indices indices, SearchLimits limits,
                      const std::function<bool(Indices)>& try_removal) {
   std::deque<Indices> parts;
   if (!indices.empty()) parts.push_back(indices);
-  for (std::size_t count = 0;
-       !parts.empty() && count < kMaxTrialCount && (count == 0 || get_current_time() < deadline);
+  for (std::size_t count = 0, rejection_count = 0;
+       !parts.empty() && count < kMaxTrialCount && rejection_count < limits.max_rejection_count &&
+       (count < limits.min_trial_count || get_current_time() < limits.deadline);
        ++count) {
     const Indices part = parts.front();
     parts.pop_front();
-    if (try_removal(part) || part.size() == 1) continue;
+    rejection_count = try_removal(part) ? 0 : rejection_count + 1;
+    if (rejection_count == 0 || part.size() == 1) continue;
     parts.push_back(part.first(part.size() / 2));
     parts.push_back(part.subspan(part.size() / 2));
   }
+  return parts.empty();
 }
 
-std::vector<std::size_t> list_blankable_offsets(const Observation& observation,
-                                                const InputRange& controlling_range) {
-  const auto is_word_character = [](unsigned char character) {
-    return std::isalnum(character) != 0;
-  };
-  std::vector<std::size_t> offsets;
-  std::size_t message_start = 0;
-  for (std::size_t index = 0; index < observation.script.messages.size(); ++index) {
-    const Bytes& message = observation.script.messages[index];
-    for (std::size_t begin = 0, end = 0; begin < message.size(); begin = end + 1) {
-      for (end = begin; end < message.size() && is_word_character(message[end]);) ++end;
-      for (std::size_t offset = begin; end - begin >= kMinBlankedWordBytes && offset < end;
-           ++offset) {
-        const InputRange byte{message_start + offset, message_start + offset + 1};
-        if (message[offset] != binding::get_filler(message[offset]) &&
-            count_overlapping_bytes(byte, controlling_range) == 0 &&
-            !is_bound(observation.script.layout, index, offset, 1)) {
-          offsets.push_back(byte.begin);
-        }
-      }
-    }
-    message_start += message.size();
-  }
-  return offsets;
-}
+class Blanker {
+ public:
+  Blanker(Replayer& replayer, const Observation& observation, ByteView filler,
+          std::function<bool(const Observation&)> accepts_trial)
+      : replayer_(replayer),
+        original_(observation),
+        filler_(filler),
+        input_(observation.input),
+        accepts_trial_(std::move(accepts_trial)) {}
 
-// Returns the input offsets that would change, for each distinct value. A service may need two
-// values to be equal, so they change together.
-std::vector<std::vector<std::size_t>> list_value_offsets(const Observation& observation,
-                                                         const InputRange& controlling_range) {
-  const Session& messages = observation.script.messages;
-  std::vector<std::size_t> message_starts{0};
-  for (const Bytes& message : messages)
-    message_starts.push_back(message_starts.back() + message.size());
-  std::map<ByteView, std::size_t> indices_by_text;
-  std::vector<std::vector<std::size_t>> groups;
-  for (const binding::RequestValue& value : binding::list_request_values(observation.script)) {
-    if (value.is_keyword) continue;
-    const ByteView text = value.position.slice(messages);
-    const auto [entry, is_new] = indices_by_text.try_emplace(text, groups.size());
-    if (is_new) groups.emplace_back();
-    const Bytes blanked = binding::blank_value(text);
-    const std::size_t start =
-        message_starts[value.position.message_index] + value.position.range.begin;
-    for (std::size_t index = 0; index < text.size(); ++index) {
-      if (blanked[index] != text[index] &&
-          count_overlapping_bytes({start + index, start + index + 1}, controlling_range) == 0)
-        groups[entry->second].push_back(start + index);
+  bool try_blanking(Indices offsets) {
+    Bytes input = overwrite_offsets(offsets);
+    // Once one half of a rejected part is overwritten, the other half's trial is that of the part.
+    if (input == input_ || rejected_digests_.contains(compute_sha256(input)))
+      return input == input_;
+    Result<Observation> trial =
+        observe_trial(replayer_, replace_input(original_.script, input), original_);
+    for (int attempt = 1; !trial && attempt < kMaxRemovalAttemptCount; ++attempt)
+      trial = observe_trial(replayer_, replace_input(original_.script, input), original_);
+    if (!trial) return false;
+    if (!has_same_effect(*trial, original_) || (accepts_trial_ && !accepts_trial_(*trial))) {
+      rejected_digests_.insert(compute_sha256(input));
+      return false;
     }
+    blanked_ = std::move(*trial);
+    input_ = std::move(input);
+    return true;
   }
-  std::erase_if(groups, [](const auto& offsets) { return offsets.empty(); });
-  return groups;
-}
+
+  bool bisect_parts(const std::vector<InputOffsets>& parts, SearchLimits limits) {
+    std::vector<std::size_t> part_indices(parts.size());
+    std::iota(part_indices.begin(), part_indices.end(), 0);
+    return bisect_removals(part_indices, limits, [&](Indices indices) {
+      return try_blanking(join_parts(std::span(parts).subspan(indices.front(), indices.size())));
+    });
+  }
+
+  void bisect_remaining_bytes(InputOffsets offsets, SearchLimits limits) {
+    std::erase_if(offsets,
+                  [&](std::size_t offset) { return input_[offset] != original_.input[offset]; });
+    bisect_removals(offsets, limits, std::bind_front(&Blanker::try_blanking, this));
+  }
+
+  // Returns the last accepted run, as if it had also had filler at `offsets`.
+  [[nodiscard]] Observation assume_blanked(Indices offsets) const {
+    Observation assumed = blanked_.value_or(original_);
+    assumed.input = overwrite_offsets(offsets);
+    assumed.script = replace_input(original_.script, assumed.input);
+    return assumed;
+  }
+
+  [[nodiscard]] std::optional<Observation> take_result() { return std::move(blanked_); }
+
+ private:
+  [[nodiscard]] Bytes overwrite_offsets(Indices offsets) const {
+    Bytes input = input_;
+    for (const std::size_t offset : offsets) input[offset] = filler_[offset];
+    return input;
+  }
+
+  Replayer& replayer_;
+  const Observation& original_;
+  ByteView filler_;
+  Bytes input_;  // That of blanked_, with the bindings of original_.
+  std::function<bool(const Observation&)> accepts_trial_;
+  std::optional<Observation> blanked_;
+  std::set<Digest> rejected_digests_;
+};
 
 // `offsets` are those of the credentials' letters and digits, in ascending order.
-bool may_hold_credential(ByteView input, ByteView original_input, Indices offsets) {
+bool may_hold_credential(const ReplayBackend& backend, ByteView input, ByteView original_input,
+                         Indices offsets) {
   const auto is_retained = [&](std::size_t offset) {
     return input[offset] == original_input[offset];
   };
@@ -156,7 +205,9 @@ bool may_hold_credential(ByteView input, ByteView original_input, Indices offset
       return input.substr(0, word_range.begin).ends_with(opener) &&
              input.substr(word_range.end).starts_with(closer);
     };
-    const bool starts_with_tag = is_enclosed('{', '}') || is_enclosed('$', '$');
+    const bool is_scheme = input.substr(word_range.end).starts_with(':') &&
+                           backend.is_program_word(word_range.slice(original_input));
+    const bool starts_with_tag = is_enclosed('{', '}') || is_enclosed('$', '$') || is_scheme;
     const Indices untagged = value.subspan(starts_with_tag ? word.size() : 0);
     if ((!starts_with_tag && std::ranges::all_of(word, is_retained)) ||
         std::ranges::count_if(untagged, is_retained) > kMaxRetainedCredentialBytes ||
@@ -183,7 +234,7 @@ std::optional<Observation> blank_unneeded_credential_bytes(Replayer& replayer,
   };
   std::optional<Observation> blanked;
   Bytes input = observation.input;
-  bisect_removals(credential_offsets, get_current_time() + kCredentialSearchTimeout,
+  bisect_removals(credential_offsets, {get_current_time() + kCredentialSearchTimeout},
                   [&](Indices offsets) {
                     Bytes trial_input = input;
                     for (const std::size_t offset : offsets)
@@ -195,7 +246,8 @@ std::optional<Observation> blank_unneeded_credential_bytes(Replayer& replayer,
                     input = std::move(trial_input);
                     return true;
                   });
-  if (!blanked || may_hold_credential(input, observation.input, credential_offsets))
+  if (!blanked ||
+      may_hold_credential(replayer.get_backend(), input, observation.input, credential_offsets))
     return std::nullopt;
   return blanked;
 }
@@ -225,10 +277,12 @@ Observation drop_unneeded_messages(Replayer& replayer, Observation observation, 
     }
     return indices;
   };
+  std::set<std::vector<bool>> tried_selections;
   const auto try_removal = [&](Indices indices) {
     if (indices.empty() || indices.size() == observation.script.messages.size()) return false;
     std::vector<bool> is_kept_in_trial = is_kept;
     for (const std::size_t index : indices) is_kept_in_trial[index] = false;
+    if (!tried_selections.insert(is_kept_in_trial).second) return false;
     const ReplayScript trial_script =
         select_messages(scramble_orphaned_values(script, is_kept_in_trial), is_kept_in_trial);
     std::optional<Observation> trial =
@@ -241,6 +295,9 @@ Observation drop_unneeded_messages(Replayer& replayer, Observation observation, 
     return true;
   };
   for (std::size_t connection = 0; connection < script.layout.count_connections(); ++connection) {
+    if (connection == script.layout.get_route(last_index).connection_index &&
+        needs_last_connection(observation.outcome))
+      continue;
     try_removal(list_kept_messages([&](std::size_t index) {
       return script.layout.get_route(index).connection_index == connection;
     }));
@@ -248,43 +305,58 @@ Observation drop_unneeded_messages(Replayer& replayer, Observation observation, 
   // A crash needs the last message that was sent. An exec or a heap overflow may precede it.
   const bool has_crashed = observation.outcome.end != ReplayEnd::Completed;
   bisect_removals(list_kept_messages([&](std::size_t index) { return index < last_index; }),
-                  deadline, try_removal);
+                  {deadline}, try_removal);
   if (!has_crashed) try_removal(std::array{last_index});
   return observation;
 }
 
-std::optional<Observation> blank_unneeded_words(Replayer& replayer, const Observation& observation,
-                                                const InputRange& controlling_range,
-                                                TimePoint deadline) {
-  std::optional<Observation> blanked;
-  Bytes input = observation.input;
-  const auto try_blanking = [&](Indices offsets) {
-    Bytes trial_input = input;
-    for (const std::size_t offset : offsets)
-      trial_input[offset] = binding::get_filler(input[offset]);
-    std::optional<Observation> trial =
-        run_trial(replayer, replace_input(observation.script, trial_input), observation);
-    if (!trial) return false;
-    blanked = std::move(trial);
-    input = std::move(trial_input);
-    return true;
-  };
-  const auto groups = list_value_offsets(observation, controlling_range);
-  std::vector<std::size_t> group_indices(groups.size());
-  std::iota(group_indices.begin(), group_indices.end(), 0);
-  bisect_removals(group_indices, get_current_time() + kCredentialSearchTimeout,
-                  [&](Indices indices) {
-                    std::vector<std::size_t> offsets;
-                    for (const std::size_t index : indices)
-                      offsets.insert(offsets.end(), groups[index].begin(), groups[index].end());
-                    return try_blanking(offsets);
-                  });
-  if (get_current_time() >= deadline) return blanked;
-  std::vector<std::size_t> offsets = list_blankable_offsets(observation, controlling_range);
-  std::erase_if(offsets,
-                [&](std::size_t offset) { return input[offset] != observation.input[offset]; });
-  bisect_removals(offsets, deadline, try_blanking);
-  return blanked;
+std::optional<Observation> blank_unneeded_words(
+    Replayer& replayer, const Observation& observation,
+    const std::vector<InputRange>& protected_ranges, TimePoint deadline,
+    const std::function<bool(const Observation&)>& try_shortcut,
+    const std::function<bool(const Observation&)>& accepts_trial) {
+  const BlankableParts parts = list_blankable_parts(
+      observation.script, protected_ranges,
+      std::bind_front(&ReplayBackend::is_program_word, &replayer.get_backend()));
+  Blanker blanker(replayer, observation, parts.filler, accepts_trial);
+  const SearchLimits value_limits = make_value_limits();
+  // One trial each is the least for needed values, but many such values are hardly all needed.
+  if (parts.likely_needed_values.size() > kMaxRejectionCount) {
+    if (!blanker.bisect_parts(parts.likely_needed_values, value_limits))
+      replayer.set_has_untried_values(true);
+  } else {
+    for (const InputOffsets& value : parts.likely_needed_values) blanker.try_blanking(value);
+  }
+  for (const std::vector<InputOffsets>& words : parts.compressed_words) {
+    for (auto word = words.rbegin(); word != words.rend() &&
+                                     get_current_time() < value_limits.deadline &&
+                                     blanker.try_blanking(*word);)
+      ++word;
+  }
+  const InputOffsets value_offsets = join_parts(parts.values);
+  const InputOffsets offsets = join_parts(
+      std::array{value_offsets, join_parts(parts.binary_values), join_parts(parts.words)});
+  if (offsets.empty()) return blanker.take_result();
+  if (Observation assumed = blanker.assume_blanked(offsets); try_shortcut && try_shortcut(assumed))
+    return assumed;
+  if (!try_shortcut && blanker.try_blanking(offsets)) return blanker.take_result();
+
+  if (!blanker.bisect_parts(parts.values, value_limits)) replayer.set_has_untried_values(true);
+  blanker.bisect_parts(parts.binary_values,
+                       {value_limits.deadline, kMaxRejectionCount, kMinValueTrialCount});
+  const SearchLimits optional_limits{deadline, kMaxRejectionCount};
+  if (get_current_time() < deadline) blanker.bisect_parts(parts.words, optional_limits);
+  if (get_current_time() < deadline) blanker.bisect_remaining_bytes(offsets, optional_limits);
+  return blanker.take_result();
+}
+
+std::optional<Observation> blank_unneeded_values(
+    Replayer& replayer, const Observation& observation, const BlankableParts& parts,
+    const std::function<bool(const Observation&)>& accepts_trial) {
+  Blanker blanker(replayer, observation, parts.filler, accepts_trial);
+  if (!blanker.bisect_parts(parts.values, make_value_limits()))
+    replayer.set_has_untried_values(true);
+  return blanker.take_result();
 }
 
 }  // namespace tocsin

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "verifier/blankable_parts.h"
 #include "verifier/replayer.h"
 #include "verifier/session_input.h"
 
@@ -20,18 +21,29 @@ inline constexpr int kMaxRemovalAttemptCount = 3;
     Replayer& replayer, Observation observation, TimePoint deadline,
     const std::function<bool(Observation)>& proves_same_bug = {});
 
-// Overwrites letters and digits outside controlling_range with filler: first each value that the
-// run does not need, for up to a second whatever `deadline` is, and then other words and their
-// parts until `deadline`. Returns std::nullopt if it overwrote none.
-[[nodiscard]] std::optional<Observation> blank_unneeded_words(Replayer& replayer,
-                                                              const Observation& observation,
-                                                              const InputRange& controlling_range,
-                                                              TimePoint deadline);
+// Overwrites the parts of list_blankable_parts with filler: first each value that the run does not
+// need, for a second and at least 64 trials whatever `deadline` is, and then words and the pieces
+// of needed values until `deadline`. Returns std::nullopt if it overwrote none.
+//
+// Usually no part is needed but the likely ones. After their trials, try_shortcut receives the
+// input with all others overwritten, and with the outcome of an earlier run. If it returns true,
+// that is the result, although no trial has confirmed it.
+// `accepts_trial`, if set, can reject a trial that ends as `observation` does.
+[[nodiscard]] std::optional<Observation> blank_unneeded_words(
+    Replayer& replayer, const Observation& observation,
+    const std::vector<InputRange>& protected_ranges, TimePoint deadline,
+    const std::function<bool(const Observation&)>& try_shortcut = {},
+    const std::function<bool(const Observation&)>& accepts_trial = {});
+
+// The same for parts.values alone.
+[[nodiscard]] std::optional<Observation> blank_unneeded_values(
+    Replayer& replayer, const Observation& observation, const BlankableParts& parts,
+    const std::function<bool(const Observation&)>& accepts_trial);
 
 // `observation` has unchanged credentials, whose letters and digits blanked_input has overwritten.
 // Overwrites those that the run does not need. Returns std::nullopt if the others may be a valid
 // credential: the whole first word of a value, more than half of its letters and digits, or more
-// than five of them outside a leading tag.
+// than five of them outside a leading tag. A constant of the service before a colon is a tag too.
 [[nodiscard]] std::optional<Observation> blank_unneeded_credential_bytes(
     Replayer& replayer, const Observation& observation, ByteView blanked_input);
 

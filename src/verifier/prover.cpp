@@ -4,6 +4,7 @@
 #include <span>
 
 #include "verifier/challenger.h"
+#include "verifier/effect_proof.h"
 #include "verifier/encoding_models.h"
 #include "verifier/substitute_dependency.h"
 
@@ -47,6 +48,9 @@ class Prover {
         claim_.accepts_type(ViolationType::BufferOverflow)) {
       return make_proof({ViolationType::BufferOverflow, outcome.code_location}, outcome);
     }
+    // An effect is the cause of the programs that its payload runs.
+    if (OptionalProof proof = prove_effect(replayer_, observation_, claim_); is_final(proof))
+      return proof;
     // The claimed proof is tried first.
     std::array steps = {&Prover::prove_by_challenge, &Prover::prove_damage_by_watch,
                         &Prover::prove_silent_hijack, &Prover::prove_with_trace};
@@ -226,7 +230,9 @@ class Prover {
   }
 
   OptionalProof prove_with_trace() {
-    if (tracing_ == TracingPolicy::Never ||
+    const bool claims_effect =
+        claim_.type && is_effect_type(*claim_.type) && !is_hijack(observation_.outcome);
+    if (tracing_ == TracingPolicy::Never || claims_effect ||
         (tracing_ == TracingPolicy::WhenUndecided && !is_undecided())) {
       return std::nullopt;
     }

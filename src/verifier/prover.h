@@ -38,6 +38,7 @@ struct Proof {
   std::vector<BugId> alias_ids{};             // As in BugIdentity.
   bool is_confirmed_live = false;             // As in ProofRequest.
   bool has_placeholders = false;              // Its script holds passwords of this host.
+  std::optional<Canary> canary{};             // For an effect type: what `challenge` reaches.
 };
 
 struct ProofRequest {
@@ -47,6 +48,7 @@ struct ProofRequest {
   bool is_confirmed_live = false;
   // The caller knows whether clients can reach each known bug, so their proofs need no such test.
   bool trusts_known_bugs = false;
+  bool follows_any_timer = false;  // See prove_behind_timers.
 };
 
 // Proves that the observed input commits a violation. A trace only proposes what to challenge or

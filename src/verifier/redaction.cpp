@@ -35,8 +35,10 @@ class Redactor {
 
   // Returns whether it has changed the script.
   bool add_placeholders(ReplayScript& script) const {
-    const auto configured_values =
-        binding::list_configuration_values(backend_.list_configuration_texts());
+    const binding::ValuePrefilter prefilter(script.messages);
+    const auto configured_values = binding::list_configuration_values(
+        backend_.list_configuration_texts(),
+        [&](ByteView value) { return prefilter.may_contain_value(value); });
     std::size_t count = 0;
     const auto replace_value = [&](const binding::MessageRange& position,
                                    std::span<const ConfigurationValue> values,
@@ -121,7 +123,7 @@ class Redactor {
 
   [[nodiscard]] bool is_public(ByteView word) const {
     return backend_.get_settings().probe_request.find(word) != Bytes::npos ||
-           backend_.is_code_word(word);
+           backend_.is_code_word(word, /*includes_c_library=*/true);
   }
 
   [[nodiscard]] bool is_secret(const RequestValue& value,
@@ -133,8 +135,13 @@ class Redactor {
   InputRange controlling_range_;
 };
 
-bool proves_bug(Replayer& replayer, const Alert& alert, const Bug& bug,
+// `alert` is proven_alert with placeholders.
+bool proves_bug(Replayer& replayer, const Alert& alert, const Alert& proven_alert, const Bug& bug,
                 const KnownBugs& known_bugs) {
+  // A program that a client names has no proof with a placeholder.
+  if (alert.type != ViolationType::FunctionArgument &&
+      fill_alert(replayer.get_backend(), alert).alert == proven_alert)
+    return true;
   for (int attempt = 0; attempt < kMaxRemovalAttemptCount; ++attempt) {
     const auto verification =
         verify_alert(replayer, alert, ClaimMatching::Exact, TracingPolicy::Never, known_bugs);
@@ -154,7 +161,7 @@ RedactedAlert redact_alert(Replayer& replayer, const Alert& alert, const Bug& bu
   const bool has_configured_secret = redactor.add_placeholders(script);
   if (has_configured_secret && disclosure != CredentialDisclosure::Never &&
       (disclosure == CredentialDisclosure::Always ||
-       !proves_bug(replayer, replace_script(alert, script), bug, known_bugs)))
+       !proves_bug(replayer, replace_script(alert, script), alert, bug, known_bugs)))
     return {alert, /*may_hold_credential=*/true};
 
   std::vector<RequestValue> credentials = redactor.list_credentials(script);

@@ -33,7 +33,9 @@ struct RunLimits {
 // What a replay of the simplest request has shown. Empty if there has been none.
 struct ServiceProfile {
   Duration probe_cpu_time{};
+  Duration run_allowance{};                                          // See get_run_allowance.
   std::vector<std::pair<std::uint64_t, std::uint64_t>> code_ranges;  // The start and end of each.
+  bool has_generated_code = false;                                   // As a virtual machine has.
 };
 
 // The operating system's part of the verifier. Each call runs in a confined replica of one build
@@ -65,11 +67,23 @@ class ReplayBackend {
     TOCSIN_ASSIGN_OR_RETURN(paths, list_absent_paths(script, /*includes_mapped_files=*/false));
     return ReplayAudit{.library_paths = std::move(paths)};
   }
-  // Replays a proven script to find the files and back ends whose absence may cause its violation.
-  // A directory among the unknown paths counts only with a trailing slash.
+  // Makes the next replay_script an audit too, which usually saves the replay of audit_replay.
+  virtual void audit_next_replay() {}
+  // Whether that replay has sent `script` under the present assumptions, and has lacked nothing.
+  [[nodiscard]] virtual bool has_clean_audit(const ReplayScript& /*script*/) const { return false; }
+  // Replays a proven script to find the substitutes that may cause its violation. An audit that
+  // fails has a gap.
   [[nodiscard]] virtual ReplayAudit audit_proof(const ReplayScript& /*script*/,
                                                 const std::optional<SlotWatch>& /*watch*/) {
     return {};
+  }
+  // Names what a replica's start lacks, if the agent has found that it lacks anything.
+  [[nodiscard]] virtual std::optional<ReplicaGap> get_start_gap() const { return std::nullopt; }
+  // Replays in a replica whose start has found its data files absent and its back ends down.
+  // Returns std::nullopt if that one does not start.
+  [[nodiscard]] virtual std::optional<ReplayOutcome> replay_without_start_substitutes(
+      const ReplayScript& /*script*/) {
+    return std::nullopt;
   }
   // Whether the function of `caller` is certain to be the only one that calls that of `callee`.
   [[nodiscard]] virtual bool is_only_caller(const CallFrame& /*caller*/,
@@ -85,15 +99,24 @@ class ReplayBackend {
     return {};
   }
   // Whether the build's programs, libraries or scripts hold `word`, so that it is no secret.
-  [[nodiscard]] virtual bool is_code_word(ByteView /*word*/) const { return false; }
+  [[nodiscard]] virtual bool is_code_word(ByteView /*word*/, bool /*includes_c_library*/) const {
+    return false;
+  }
+  // The same for the service's own code, within the time of a fraction of a replay.
+  [[nodiscard]] virtual bool is_program_word(ByteView word) const {
+    return is_code_word(word, /*includes_c_library=*/false);
+  }
   // While it is set, an absent program that the input names passes access and stat in native runs
   // and trials. Returns false if the back end cannot do that.
   virtual bool set_program_assumption(ProgramAssumption /*assumption*/) { return false; }
   // Sets ReplayConditions::helper_selector for all later native runs and trials. Returns false if
   // the back end cannot run unlisted helpers.
   virtual bool select_helpers(const HelperSelector& /*selector*/) { return false; }
-  // Sets ReplayOptions::skips_final_timers for later calls of replay_script and list_absent_paths.
-  virtual void set_timer_skipping(bool /*is_enabled*/) {}
+  // Sets ReplayConditions::advances_clocks for all later native runs, audits and trials. Returns
+  // false if the back end cannot do that.
+  virtual bool advance_clocks(bool /*is_enabled*/) { return false; }
+  // Null if the back end observes no effects.
+  [[nodiscard]] virtual const EffectPolicy* get_effect_policy() const { return nullptr; }
   [[nodiscard]] virtual const ServiceProfile& get_profile() const = 0;
   [[nodiscard]] virtual const ReplicaSettings& get_settings() const = 0;
 };

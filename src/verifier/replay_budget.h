@@ -23,10 +23,16 @@ inline constexpr std::array<ReplayBudget, 3> kReplayBudgets = {{
     {10'000'000, 20'000, Duration::max(), Duration::max()},
 }};
 
-// Each level's times grow by this multiple of the probe's CPU time, which is large for a virtual
-// machine or a TLS handshake.
-inline constexpr int kProbeCostFactor = 8;
 inline constexpr Duration kWatchAllowance = std::chrono::milliseconds(200);
+inline constexpr Duration kMaxRunAllowance = std::chrono::seconds(2);
+
+// What each level's times grow by. A TLS handshake makes the probe expensive. A virtual machine
+// loads and compiles the code of each request that the probe did not run, as its start does.
+[[nodiscard]] constexpr Duration get_run_allowance(Duration probe_cpu_time, Duration start_cpu_time,
+                                                   bool has_generated_code) {
+  return std::min(8 * probe_cpu_time + (has_generated_code ? 2 * start_cpu_time : Duration()),
+                  kMaxRunAllowance);
+}
 
 // A first check gives up this early on an endless loop, which a forger can send at no cost. A real
 // request runs code and touches memory that the probe did not, so it keeps causing page faults.

@@ -5,9 +5,8 @@
 #include "binding/replica_login.h"
 #include "binding/reply_comparison.h"
 #include "call_policy/call_policy.h"
-#include "verifier/challenge_plan.h"
-#include "verifier/challenger.h"
 #include "verifier/divergence.h"
+#include "verifier/effect_proof.h"
 #include "verifier/minimiser.h"
 #include "verifier/session_input.h"
 
@@ -22,15 +21,14 @@ bool shows_nothing(const ReplayOutcome& outcome) {
 
 }  // namespace
 
-Result<ReplayOutcome> Replayer::replay_script(const ReplayScript& script, RunProbes probes) {
-  if (advances_clocks_)
-    probes.conditions.ends_long_sleeps = probes.conditions.advances_clocks = true;
+Result<ReplayOutcome> Replayer::replay_script(const ReplayScript& script, const RunProbes& probes) {
   const ReplayBudget& budget = kReplayBudgets.at(settings_.budget_level);
   const Duration max_cpu_limit = backend_.get_settings().limits.replay_cpu_limit;
   // A watch follows a run that showed damage, and each of its hits costs a stop. So does each
-  // syscall of a helper.
-  const Duration allowance = kProbeCostFactor * backend_.get_profile().probe_cpu_time +
-                             (probes.watch || runs_helpers_ ? kWatchAllowance : Duration());
+  // syscall of a helper, and of a day on the virtual clock.
+  const Duration allowance =
+      backend_.get_profile().run_allowance +
+      (probes.watch || runs_helpers_ || advances_clocks_ ? kWatchAllowance : Duration());
   const auto extend_limit = [&](Duration limit) {
     return limit + std::min(allowance, Duration::max() - limit);
   };
@@ -40,95 +38,35 @@ Result<ReplayOutcome> Replayer::replay_script(const ReplayScript& script, RunPro
   limits.extends_timeout =
       settings_.is_check && settings_.budget_level + 1 == kReplayBudgets.size();
   if (is_first_check()) limits.min_skipped_sleep = limits.work_limit;
-  if (is_first_check() && !probes.watch && !runs_helpers_) {
+  if (is_first_check() && !probes.watch && !runs_helpers_ && !advances_clocks_) {
     limits.stall_limit = get_stall_limit(backend_.get_profile().probe_cpu_time,
                                          count_session_bytes(script.messages));
   }
   ++statistics_.native_run_count;
   TOCSIN_ASSIGN_OR_RETURN(outcome, backend_.replay_script(script, probes, limits));
-  if (outcome.has_skipped_timer) ++statistics_.skipped_timer_count;
   const bool has_exceeded_limit =
       outcome.end == ReplayEnd::Timeout || outcome.end == ReplayEnd::LimitExceeded;
   outcome.has_unknown_helper_result |= runs_helpers_ && has_exceeded_limit;
   // The callers of these runs have a verdict without them, which an expensive one must not prevent.
   if ((runs_helpers_ && outcome.end == ReplayEnd::LimitExceeded) ||
-      ((runs_helpers_ || probes.conditions.ends_long_sleeps) && has_exceeded_limit &&
+      ((runs_helpers_ || advances_clocks_) && has_exceeded_limit &&
        settings_.budget_level + 1 == kReplayBudgets.size()))
     return outcome;
   if (outcome.end == ReplayEnd::Timeout ||
       (outcome.end == ReplayEnd::LimitExceeded && limits.cpu_limit < max_cpu_limit)) {
     return report_exceeded_budget(outcome.detail);
   }
+  if (is_outcome_expected_ && !is_outcome_expected_(outcome))
+    return make_error("the replay has the unexpected end={}", to_string(outcome.end));
   statistics_.has_reached_replica_limit |= outcome.end == ReplayEnd::LimitExceeded;
   statistics_.has_skipped_sleep |= outcome.has_skipped_sleep;
   return outcome;
 }
 
-Result<bool> Replayer::may_sleep_hide_violation(const Observation& observation) {
+Result<> Replayer::check_sleep_budget() {
   if (is_first_check() && statistics_.has_skipped_sleep)
     return report_exceeded_budget("a sleep beyond work_limit");
-  const ReplayOutcome& outcome = observation.outcome;
-  if (!outcome.has_skipped_sleep) return settings_.is_check && statistics_.has_skipped_sleep;
-  TOCSIN_ASSIGN_OR_RETURN(
-      later, replay_script(observation.script,
-                           {.inspects_heap = true, .conditions = {.ends_long_sleeps = true}}));
-  const bool is_unanswered = outcome.replies.empty() || outcome.replies.back().empty();
-  const auto has_new_candidate = [&](const ReplayOutcome& other) {
-    return find_native_candidates(other, observation.input, call_policy_).size() >
-           find_native_candidates(outcome, observation.input, call_policy_).size();
-  };
-  if (later.end != ReplayEnd::Completed || later.has_skipped_sleep || !shows_nothing(later) ||
-      (is_unanswered && later.has_nonperiodic_sleep) || has_new_candidate(later))
-    return true;
-  // The task may wait for a due time. This is a separate run, because a clock that jumps can also
-  // expire the request, or make a watchdog abort, which is no violation.
-  TOCSIN_ASSIGN_OR_RETURN(
-      advanced, replay_script(observation.script,
-                              {.inspects_heap = true,
-                               .conditions = {.ends_long_sleeps = true, .advances_clocks = true}}));
-  if (!advanced.damaged_slots.empty()) return true;
-  if (!has_new_candidate(advanced)) return false;
-  return challenge_advanced_run({observation.script, observation.input, std::move(advanced)});
-}
-
-// The clock also starts the service's own jobs, whose names the input may contain by coincidence.
-Result<bool> Replayer::challenge_advanced_run(Observation observation) {
-  observation.candidates =
-      find_native_candidates(observation.outcome, observation.input, call_policy_);
-  if (observation.candidates.front().bug.type != ViolationType::FunctionArgument) return true;
-  // Repeats can hide an injected name from a challenge.
-  for (const CandidateViolation& candidate : observation.candidates) {
-    if (!candidate.is_injected ||
-        find_sink_encodings(observation.input, candidate).size() <= kMaxGuessCount)
-      continue;
-    TOCSIN_ASSIGN_OR_RETURN(is_constant, is_program_name_constant(observation, candidate));
-    if (!is_constant) return true;
-  }
-  advances_clocks_ = true;
-  const auto proof = challenge_candidates(*this, observation, {}, kMaxChallengeRunCount);
-  advances_clocks_ = false;
-  TOCSIN_RETURN_IF_ERROR(proof);
-  return proof->has_value();
-}
-
-Result<bool> Replayer::is_program_name_constant(const Observation& observation,
-                                                const CandidateViolation& candidate) {
-  Bytes input = observation.input;
-  for (const EncodingMatch& match : find_sink_encodings(observation.input, candidate)) {
-    for (std::size_t offset = match.input_begin; offset < match.input_end; ++offset)
-      input[offset] = generate_similar_character(observation.input[offset]);
-  }
-  if (!find_sink_encodings(input, candidate).empty()) return false;
-  TOCSIN_ASSIGN_OR_RETURN(
-      outcome, replay_script(replace_input(observation.script, input),
-                             {.conditions = {.ends_long_sleeps = true, .advances_clocks = true}}));
-  for (const ObservedExec& call : outcome.exec_calls) {
-    if (call.code_location != candidate.bug.code_location) continue;
-    for (const SourceText& name : find_program_names(call.path, call.arguments)) {
-      if (get_program_file_name(name.text) == candidate.original_file_name) return true;
-    }
-  }
-  return false;
+  return {};
 }
 
 Result<Observation> Replayer::observe_script(const ReplayScript& script, bool inspects_heap) {
@@ -188,12 +126,14 @@ Result<Observation> Replayer::observe_with_bindings(const ReplayScript& script,
   observation.input = concatenate_messages(observation.script.messages);
   observation.candidates = find_native_candidates(outcome, observation.input, call_policy_);
   observation.outcome = std::move(outcome);
+  add_effect_candidates(backend_, observation);
   return observation;
 }
 
 Result<bool> Replayer::add_trace(Observation& observation) {
   // The tracer must know the bytes of one connection in advance.
-  if (backend_.get_settings().tls || !settings_.use_tracing || !observation.script.layout.empty() ||
+  if (backend_.get_settings().uses_tls() || !settings_.use_tracing || advances_clocks_ ||
+      !remove_socket_indices(observation.script).layout.empty() ||
       observation.outcome.end == ReplayEnd::LimitExceeded) {
     return false;
   }
@@ -224,6 +164,7 @@ Result<Trace> Replayer::trace_input(const Observation& observation, bool tracks_
       kReplayBudgets.at(settings_.limits_traces ? 0 : settings_.budget_level);
   const Bytes& input = observation.input;
   TraceOptions options;
+  options.socket_index = observation.script.layout.get_route(0).socket_index;
   options.tracks_input = tracks_input;
   options.max_instruction_count = budget.max_traced_instruction_count;
   options.max_native_step_count = budget.max_native_step_count;

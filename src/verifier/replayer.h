@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <utility>
@@ -25,8 +26,7 @@ struct ReplayStatistics {
   bool has_exceeded_budget = false;  // A run needs a higher budget_level.
   bool has_reached_replica_limit = false;
   bool has_skipped_sleep = false;
-  std::uint32_t skipped_timer_count = 0;  // Of runs with ReplayOutcome::has_skipped_timer.
-  std::string tracing_error;              // Why the service cannot be traced.
+  std::string tracing_error;  // Why the service cannot be traced.
 };
 
 // What unmodified input does in a native run.
@@ -54,8 +54,9 @@ class Replayer {
     reset_assumptions();
   }
   void reset_assumptions() {
+    has_untried_values_ = false;
     backend_.set_program_assumption(ProgramAssumption::None);
-    backend_.set_timer_skipping(false);
+    advance_clocks(false);
     select_helpers({});
   }
   // See ReplayBackend::select_helpers. While a selector is set, a run that exceeds a limit of the
@@ -64,21 +65,34 @@ class Replayer {
     runs_helpers_ = backend_.select_helpers(selector) && selector;
     return runs_helpers_;
   }
+  // See ReplayBackend::advance_clocks.
+  bool advance_clocks(bool is_enabled) {
+    advances_clocks_ = backend_.advance_clocks(is_enabled) && is_enabled;
+    return advances_clocks_;
+  }
+  // While it is set, a native run whose outcome it rejects is inconclusive. That ends a proof of an
+  // unconfirmed guess at its first run.
+  void require_outcomes(std::function<bool(const ReplayOutcome&)> is_expected) {
+    is_outcome_expected_ = std::move(is_expected);
+  }
+  // Whether the last minimisation has left a value without showing that the proof needs it.
+  void set_has_untried_values(bool has_values) { has_untried_values_ = has_values; }
+  [[nodiscard]] bool has_untried_values() const { return has_untried_values_; }
   [[nodiscard]] const ReplayStatistics& get_statistics() const { return statistics_; }
   [[nodiscard]] ReplayStatistics take_statistics() { return std::exchange(statistics_, {}); }
 
   [[nodiscard]] Result<ReplayOutcome> replay_script(const ReplayScript& script,
-                                                    RunProbes probes = {});
+                                                    const RunProbes& probes = {});
   [[nodiscard]] Result<Observation> observe_script(const ReplayScript& script, bool inspects_heap);
 
   // Traces the observed input. Returns false, and changes nothing, if it cannot be traced. Input
   // whose data flow exceeds the limits of a trace is traced without data flow.
   [[nodiscard]] Result<bool> add_trace(Observation& observation);
 
-  // For input without a proof. If a run has skipped a sleep, another shows what follows that sleep.
-  // It proves nothing, because it changes the order of events.
-  [[nodiscard]] Result<bool> may_sleep_hide_violation(const Observation& observation);
+  // Fails if a first check has skipped a sleep for which a higher budget would wait.
+  [[nodiscard]] Result<> check_sleep_budget();
 
+  [[nodiscard]] bool is_check() const { return settings_.is_check; }
   [[nodiscard]] bool is_advancing_clocks() const { return advances_clocks_; }
   [[nodiscard]] ReplayBackend& get_backend() const { return backend_; }
   [[nodiscard]] const CallPolicy& get_call_policy() const { return call_policy_; }
@@ -89,11 +103,6 @@ class Replayer {
   }
   [[nodiscard]] Result<Observation> observe_with_bindings(const ReplayScript& script,
                                                           bool inspects_heap);
-  [[nodiscard]] Result<bool> challenge_advanced_run(Observation observation);
-  // Whether a run with an advanced clock starts the candidate's program although the input no
-  // longer has its name.
-  [[nodiscard]] Result<bool> is_program_name_constant(const Observation& observation,
-                                                      const CandidateViolation& candidate);
   [[nodiscard]] Result<Trace> trace_input(const Observation& observation, bool tracks_input);
   [[nodiscard]] tl::unexpected<Error> report_exceeded_budget(const std::string& detail);
 
@@ -101,8 +110,10 @@ class Replayer {
   CallPolicy call_policy_;
   ReplaySettings settings_;
   ReplayStatistics statistics_;
+  std::function<bool(const ReplayOutcome&)> is_outcome_expected_;
+  bool has_untried_values_ = false;
   bool runs_helpers_ = false;
-  bool advances_clocks_ = false;  // Applies ReplayConditions::advances_clocks to every run.
+  bool advances_clocks_ = false;
 };
 
 }  // namespace tocsin

@@ -23,7 +23,7 @@ class SubstituteTest {
  public:
   enum class HelperResult : std::uint8_t { Violation, Refusal, Unknown };
 
-  SubstituteTest(Replayer& replayer, const Observation& observation, const Proof& proof)
+  SubstituteTest(Replayer& replayer, const Observation& observation, Proof& proof)
       : replayer_(replayer),
         settings_(replayer.get_backend().get_settings()),
         observation_(observation),
@@ -44,10 +44,32 @@ class SubstituteTest {
     });
   }
 
+  // Returns the helper that the proof depends on, if any. Sets is_refused if a real one prevents
+  // the violation.
+  OptionalGap test_helpers(bool& is_refused) {
+    TOCSIN_ASSIGN_OR_RETURN(helper_result, run_real_helpers());
+    is_refused = helper_result == HelperResult::Refusal;
+    return helper_result == HelperResult::Unknown ? test_skipped_helpers() : std::nullopt;
+  }
+
+  // A periodic job's helper can precede the violation by chance. Returns true if the violation
+  // follows fewer helpers while no such job is due. The proof and later replays then omit the
+  // others.
+  Result<bool> exclude_periodic_helpers() {
+    if (!observation_.outcome.has_skipped_timer) return false;
+    TOCSIN_ASSIGN_OR_RETURN(outcome, repeat_proof({.defers_timers = true}));
+    std::vector<ObservedExec> calls;
+    std::copy_if(outcome.exec_calls.cbegin(), find_chosen_call(outcome), std::back_inserter(calls),
+                 std::mem_fn(&ObservedExec::is_skipped));
+    defers_timers_ = has_violation(outcome) && calls.size() < proof_.skipped_calls.size();
+    if (defers_timers_) proof_.skipped_calls = std::move(calls);
+    return defers_timers_;
+  }
+
   // After HelperResult::Violation, the helpers also run in later replays.
   Result<HelperResult> run_real_helpers() {
     if (proof_.skipped_calls.empty()) return HelperResult::Unknown;
-    if (!proof_.program) {
+    if (!proof_.program && !proof_.canary) {
       TOCSIN_ASSIGN_OR_RETURN(is_named, is_client_named([](const auto&) { return true; }));
       if (is_named) return HelperResult::Unknown;
     }
@@ -128,6 +150,8 @@ class SubstituteTest {
   }
 
   Result<ReplayOutcome> repeat_proof(ReplayConditions conditions) {
+    conditions.canary = proof_.canary;
+    conditions.defers_timers |= defers_timers_;
     const bool inspects_heap = proof_.watch && proof_.watch->region == SlotWatch::Region::Heap;
     return replayer_.replay_script(
         proof_.challenge.messages.empty() ? observation_.script : proof_.challenge,
@@ -140,13 +164,16 @@ class SubstituteTest {
     return has_violation(outcome) ? std::nullopt : std::optional(gap);
   }
 
+  [[nodiscard]] std::vector<ObservedExec>::const_iterator find_chosen_call(
+      const ReplayOutcome& outcome) const {
+    return std::ranges::find_if(outcome.exec_calls, [&](const ObservedExec& call) {
+      return has_challenged_name(call) && call.code_location == proof_.program->call.code_location;
+    });
+  }
+
   [[nodiscard]] bool has_violation(const ReplayOutcome& outcome) const {
-    if (proof_.program) {
-      return std::ranges::any_of(outcome.exec_calls, [&](const ObservedExec& call) {
-        return call.code_location == proof_.program->call.code_location &&
-               has_challenged_name(call);
-      });
-    }
+    if (proof_.program) return find_chosen_call(outcome) != outcome.exec_calls.end();
+    if (proof_.canary) return outcome.canary_effect.has_value();
     if (proof_.watch) return outcome.write.has_value();
     if (proof_.challenge.messages.empty()) return outcome.end == ReplayEnd::HardeningAbort;
     return outcome.end == ReplayEnd::BadControlTransfer || outcome.end == ReplayEnd::Trap;
@@ -155,7 +182,8 @@ class SubstituteTest {
   Replayer& replayer_;
   const ReplicaSettings& settings_;
   const Observation& observation_;
-  const Proof& proof_;
+  Proof& proof_;
+  bool defers_timers_ = false;
 };
 
 // A hijack that only the tracer sees has no native run to repeat.
@@ -201,11 +229,12 @@ Result<std::optional<Proof>> test_substitutes(Replayer& replayer, Observation& o
   if (is_confirmed_live && !is_interface) return proof;
 
   const auto find_gap = [&]() -> OptionalGap {
-    TOCSIN_ASSIGN_OR_RETURN(helper_result, test.run_real_helpers());
-    observation.is_refused_by_helper = helper_result == SubstituteTest::HelperResult::Refusal;
+    OptionalGap gap = test.test_helpers(observation.is_refused_by_helper);
+    if (gap && *gap) {
+      TOCSIN_ASSIGN_OR_RETURN(has_fewer_helpers, test.exclude_periodic_helpers());
+      if (has_fewer_helpers) gap = test.test_helpers(observation.is_refused_by_helper);
+    }
     if (observation.is_refused_by_helper) return std::nullopt;
-    OptionalGap gap = std::nullopt;
-    if (helper_result == SubstituteTest::HelperResult::Unknown) gap = test.test_skipped_helpers();
     if (gap && !*gap && is_interface) gap = test.test_privileges();
     return gap && !*gap ? test.test_stubs() : gap;
   };

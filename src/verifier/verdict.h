@@ -41,7 +41,17 @@ enum class ClaimMatching : std::uint8_t {
   AnyViolation,
 };
 
+// How far a replica follows a recorded session, from the worst to the best.
+enum class ReplayReach : std::uint8_t {
+  Divergence,
+  Login,  // Up to a login whose account the replica lacks, or whose challenge no replay can answer.
+  End,
+};
+inline constexpr std::size_t kReplayReachCount = 3;
+
 [[nodiscard]] std::string_view to_string(Verdict verdict);
+// The result of a service test: "failed", "passed_until_login" or "passed".
+[[nodiscard]] std::string_view to_string(ReplayReach reach);
 [[nodiscard]] CheckResult make_unverifiable_result(ReplicaGap gap);
 
 }  // namespace tocsin

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "common/socket_index.h"
+#include "verifier/effect_proof.h"
+#include "verifier/late_violation.h"
 #include "verifier/redaction.h"
 #include "verifier/substitute_dependency.h"
 
@@ -30,15 +32,22 @@ std::string describe_proof(const Proof& proof) {
 Result<> audit_refutation(Replayer& replayer, const ReplayScript& script,
                           Verification& verification) {
   const ReplayOutcome& outcome = verification.observation.outcome;
-  TOCSIN_ASSIGN_OR_RETURN(is_delayed, replayer.may_sleep_hide_violation(verification.observation));
+  const ReplayStatistics& statistics = replayer.get_statistics();
   std::optional<ReplicaGap> gap = verification.result.gap;
-  // The violation may lie just beyond the limit.
-  if (is_delayed || replayer.get_statistics().has_reached_replica_limit) {
+  // The violation may lie just beyond the limit, or behind a sleep that only a challenge starts.
+  if (statistics.has_reached_replica_limit ||
+      (replayer.is_check() && statistics.has_skipped_sleep && !outcome.has_skipped_sleep)) {
     gap = {ResourceKind::Limit, outcome.detail};
   } else {
-    TOCSIN_ASSIGN_OR_RETURN(audit, replayer.get_backend().audit_replay(script));
-    verification.audit = std::move(audit);
+    // The day that passes for an older timer runs the service's own jobs, whose files do not count.
+    const bool was_advancing_clocks = replayer.is_advancing_clocks();
+    if (outcome.has_skipped_sleep) replayer.advance_clocks(true);
+    Result<ReplayAudit> audit = replayer.get_backend().audit_replay(script);
+    replayer.advance_clocks(was_advancing_clocks);
+    TOCSIN_RETURN_IF_ERROR(audit);
+    verification.audit = std::move(*audit);
   }
+  if (!gap && outcome.lacks_socket) gap = {ResourceKind::File, "the socket that the alert names"};
   if (!gap) gap = find_used_substitute(outcome);
   if (!gap) gap = verification.audit.gap;
   if (gap) verification.result = make_unverifiable_result(std::move(*gap));
@@ -47,7 +56,7 @@ Result<> audit_refutation(Replayer& replayer, const ReplayScript& script,
 
 Result<Verification> verify_script(Replayer& replayer, const ReplayScript& script,
                                    const ProofRequest& request, const KnownBugs& known_bugs,
-                                   bool has_restored_secrets = false) {
+                                   bool has_restored_secrets, bool tries_other_sockets = false) {
   const bool inspects_heap = request.claim.accepts_type(ViolationType::BufferOverflow);
   TOCSIN_ASSIGN_OR_RETURN(observation, replayer.observe_script(script, inspects_heap));
   observation.has_restored_secrets = has_restored_secrets;
@@ -62,6 +71,16 @@ Result<Verification> verify_script(Replayer& replayer, const ReplayScript& scrip
   if (!proof && request.claim.type) {
     TOCSIN_ASSIGN_OR_RETURN(
         other_proof, prove_with_real_helpers(replayer, script, observation, request, known_bugs));
+    proof = std::move(other_proof);
+  }
+  if (!proof) {
+    TOCSIN_ASSIGN_OR_RETURN(
+        other_proof, prove_behind_timers(replayer, script, observation, request, known_bugs));
+    proof = std::move(other_proof);
+  }
+  if (!proof && tries_other_sockets) {
+    TOCSIN_ASSIGN_OR_RETURN(other_proof,
+                            prove_on_other_sockets(replayer, script, observation, known_bugs));
     proof = std::move(other_proof);
   }
   CheckResult result{.verdict = Verdict::Refuted, .description = describe_refutation(observation)};
@@ -96,8 +115,10 @@ Result<Verification> verify_filled_alert(Replayer& replayer, const Alert& alert,
                                          ClaimMatching matching, TracingPolicy tracing,
                                          const KnownBugs& known_bugs, bool has_restored_secrets) {
   const ReplayScript script = to_script(alert);
-  const ProofRequest request{{alert.type, to_input_range(alert.messages, alert.location), matching},
-                             tracing};
+  const ProofRequest request{
+      .claim = {alert.type, to_input_range(alert.messages, alert.location), matching},
+      .tracing = tracing,
+      .follows_any_timer = true};
   Result<Verification> verification =
       verify_script(replayer, script, request, known_bugs, has_restored_secrets);
   if (!verification || verification->proof) return verification;
@@ -117,6 +138,8 @@ Result<Verification> verify_filled_alert(Replayer& replayer, const Alert& alert,
 
 Result<Verification> verify_alert(Replayer& replayer, const Alert& alert, ClaimMatching matching,
                                   TracingPolicy tracing, const KnownBugs& known_bugs) {
+  if (auto gap = find_unobserved_effect(replayer.get_backend(), alert.type))
+    return Verification{make_unverifiable_result(std::move(*gap))};
   const FilledAlert filled = fill_alert(replayer.get_backend(), alert);
   Result<Verification> verification = verify_filled_alert(replayer, filled.alert, matching, tracing,
                                                           known_bugs, filled.has_placeholders);
@@ -136,17 +159,15 @@ Result<Verification> verify_alert(Replayer& replayer, const Alert& alert, ClaimM
 }
 
 Result<Verification> classify_script(Replayer& replayer, const ReplayScript& script,
-                                     TracingPolicy tracing, const KnownBugs& known_bugs,
-                                     bool trusts_known_bugs) {
-  TOCSIN_ASSIGN_OR_RETURN(
-      verification,
-      verify_script(replayer, script, {.tracing = tracing, .trusts_known_bugs = trusts_known_bugs},
-                    known_bugs));
-  if (verification.proof) return verification;
-  // The sleeping task may hold the request even after a reply, so screening must not pass it.
-  TOCSIN_ASSIGN_OR_RETURN(is_delayed, replayer.may_sleep_hide_violation(verification.observation));
-  if (is_delayed)
-    return make_error("the replay ended during {}", verification.observation.outcome.detail);
+                                     const ProofRequest& request, const KnownBugs& known_bugs,
+                                     bool tries_other_sockets) {
+  TOCSIN_ASSIGN_OR_RETURN(verification,
+                          verify_script(replayer, script, request, known_bugs,
+                                        /*has_restored_secrets=*/false, tries_other_sockets));
+  // A violation may follow a sleep, so screening must not pass the request.
+  const std::optional<ReplicaGap>& gap = verification.observation.gap;
+  if (!verification.proof && gap && gap->kind == ResourceKind::Limit)
+    return make_error("{}", describe_gap(*gap));
   return verification;
 }
 

@@ -24,10 +24,10 @@ struct Verification {
                                                 const KnownBugs& known_bugs);
 
 // Decides whether input that makes no claim commits any violation.
-// Refuted means only that the replay showed none. trusts_known_bugs is as in ProofRequest.
+// Refuted means only that the replay showed none.
 [[nodiscard]] Result<Verification> classify_script(Replayer& replayer, const ReplayScript& script,
-                                                   TracingPolicy tracing,
+                                                   const ProofRequest& request,
                                                    const KnownBugs& known_bugs,
-                                                   bool trusts_known_bugs = false);
+                                                   bool tries_other_sockets = false);
 
 }  // namespace tocsin

@@ -6,6 +6,8 @@
 #include "platform/clock.h"
 #include "verifier/divergence.h"
 #include "verifier/encoding_models.h"
+#include "verifier/late_violation.h"
+#include "verifier/minimal_proof.h"
 #include "verifier/minimiser.h"
 #include "verifier/redaction.h"
 #include "verifier/substitute_dependency.h"
@@ -33,20 +35,19 @@ class CandidateAnalysis {
 
   Result<> analyse_candidate(std::size_t index, AnalysisResult& result) {
     replayer_.reset_assumptions();
-    replayer_.get_backend().set_timer_skipping(request_.timer_skipping_indices.contains(index));
-    const std::uint32_t skipped_timer_count = replayer_.get_statistics().skipped_timer_count;
     TOCSIN_ASSIGN_OR_RETURN(
         observation, replayer_.observe_script(request_.candidates[index], /*inspects_heap=*/true));
     const std::set<Bytes> signatures = list_unexplained_signatures(observation, result);
     // Only a trace shows that client bytes in an unknown encoding have named a program.
     const bool needs_trace = request_.traces_harmless_runs || !signatures.empty();
-    TOCSIN_ASSIGN_OR_RETURN(
-        proof,
-        prove_violation(
-            replayer_, observation,
-            {.tracing = needs_trace ? TracingPolicy::WhenUnproven : TracingPolicy::WhenUndecided,
-             .is_confirmed_live = is_confirmed_live(request_.candidates[index], observation)},
-            known_bugs_));
+    MinimalProof minimal = try_minimal_proof(request_.candidates[index], observation);
+    const ProofRequest proof_request{
+        .tracing = needs_trace ? TracingPolicy::WhenUnproven : TracingPolicy::WhenUndecided,
+        .is_confirmed_live = is_confirmed_live(request_.candidates[index], observation)};
+    TOCSIN_ASSIGN_OR_RETURN(proof, minimal.reduced ? minimal.reduced->proof
+                                                   : prove_violation(replayer_, observation,
+                                                                     proof_request, known_bugs_));
+    if (!proof) minimal = {};
     if (!proof && lacks_named_program(observation)) {
       TOCSIN_ASSIGN_OR_RETURN(
           other_proof, prove_checked_program(replayer_, request_.candidates[index], observation, {},
@@ -64,15 +65,13 @@ class CandidateAnalysis {
                                                {}, known_bugs_));
       proof = std::move(other_proof);
     }
+    if (!proof && request_.traces_harmless_runs) {
+      TOCSIN_ASSIGN_OR_RETURN(other_proof,
+                              prove_late_violation(request_.candidates[index], observation));
+      proof = std::move(other_proof);
+    }
     const bool is_confirmed = is_confirmed_live(request_.candidates[index], observation);
     if (proof && is_confirmed) proof->gap.reset();
-    replayer_.get_backend().set_timer_skipping(false);
-    const bool may_greeting_hide_event =
-        observation.outcome.has_timer_after_greeting &&
-        (request_.follows_crash || !request_.exec_signatures.empty());
-    if (!proof && (may_greeting_hide_event ||
-                   replayer_.get_statistics().skipped_timer_count != skipped_timer_count))
-      result.deferred_indices.push_back(index);
     const bool is_refused =
         proof && was_refused_live(request_.candidates[index], observation, *proof);
     const bool awaits_crash =
@@ -87,6 +86,7 @@ class CandidateAnalysis {
       if (other_proof && !was_refused_live(request_.candidates[index], observation, *other_proof)) {
         proof = std::move(other_proof);
         observation = std::move(shortened);
+        minimal = {};
       }
     }
     if (!proof) {
@@ -97,7 +97,9 @@ class CandidateAnalysis {
     if (known_bugs_.contains(proof->bug)) {
       result.known_bug_matches.push_back({proof->bug, index});
     } else {
-      result.finding = adopt_proof(std::move(observation), std::move(*proof), is_confirmed);
+      if (minimal.reduced) observation = std::move(minimal.reduced->observation);
+      result.finding = adopt_proof({std::move(observation), std::move(*proof)}, is_confirmed,
+                                   minimal.reduced || minimal.is_input_minimal);
       result.finding->candidate_index = index;
     }
     return {};
@@ -107,6 +109,42 @@ class CandidateAnalysis {
   [[nodiscard]] ReplayScript take_proven_script() { return std::move(proven_script_); }
 
  private:
+  // The first alert is urgent. Later ones are mostly variants, for which no trial is needed.
+  MinimalProof try_minimal_proof(const ReplayScript& recorded, const Observation& observation) {
+    if (!known_bugs_.empty() || !is_confirmed_live(recorded, observation) ||
+        !has_evident_violation(observation))
+      return {};
+    MinimalProof minimal =
+        prove_minimal_input(replayer_, observation, {}, known_bugs_, minimisation_timeout_);
+    if (minimal.reduced && !has_same_bug(observation, minimal.reduced->proof)) return {};
+    return minimal;
+  }
+
+  // A reduced input can end alike in another bug: a return to a canonical address faults at its
+  // target, whichever function has returned.
+  bool has_same_bug(Observation observation, const Proof& proof) {
+    const bool is_named =
+        observation.outcome.code_location == proof.bug.code_location ||
+        std::ranges::count(observation.candidates, proof.bug, &CandidateViolation::bug) != 0;
+    if (is_named) return true;
+    // A watch needs one run, and a challenge two.
+    const Claim claim{.type = proof.violation.write ? ViolationType::BufferOverflow
+                                                    : proof.violation.type};
+    const Result<std::optional<Proof>> original =
+        prove_violation(replayer_, observation,
+                        {claim, TracingPolicy::Never, /*is_confirmed_live=*/true}, known_bugs_);
+    return original && *original && (*original)->bug == proof.bug;
+  }
+
+  // For a session in which a classification has found a violation.
+  Result<std::optional<Proof>> prove_late_violation(const ReplayScript& script,
+                                                    Observation& observation) {
+    auto proof = prove_behind_timers(replayer_, script, observation, {.follows_any_timer = true},
+                                     known_bugs_);
+    if (!proof || *proof || !request_.follows_crash) return proof;
+    return prove_on_other_sockets(replayer_, script, observation, known_bugs_);
+  }
+
   void record_unproven_candidate(std::size_t index, const Observation& observation,
                                  const std::set<Bytes>& signatures, AnalysisResult& result) {
     if (hides_live_program(observation)) audit_candidate(index, observation, result);
@@ -116,9 +154,11 @@ class CandidateAnalysis {
     result.has_reproduced_crash |= observation.outcome.signal_number != 0;
   }
 
-  Finding adopt_proof(Observation observation, Proof proof, bool is_confirmed) {
-    const bool is_contained = proof.gap.has_value();
-    Finding finding = make_finding(std::move(observation), proof_.emplace(std::move(proof)));
+  Finding adopt_proof(ProvenInput input, bool is_confirmed, bool is_minimal) {
+    const bool is_contained = input.proof.gap.has_value();
+    if (!is_minimal || input.proof.is_traced) input = minimise_input(std::move(input));
+    Finding finding =
+        make_finding(input.observation.script, proof_.emplace(std::move(input.proof)));
     if (is_contained) finding.gap = proof_->gap;
     proof_->is_confirmed_live = is_confirmed;
     return finding;
@@ -175,7 +215,7 @@ class CandidateAnalysis {
   // Whether a proof that depends on a substitute must wait for the live service. It need not if the
   // input has yet to reach the service, or if the violation could succeed there without an event.
   [[nodiscard]] bool awaits_confirmation(const Observation& observation, const Proof& proof) const {
-    if (!proof.gap) return false;
+    if (!proof.gap || proof.canary) return false;
     if (known_bugs_.contains(proof.bug) || !request_.traces_harmless_runs) return true;
     const ReplayOutcome& outcome = observation.outcome;
     const bool has_invalid_target =
@@ -222,47 +262,36 @@ class CandidateAnalysis {
     return signatures;
   }
 
-  Finding make_finding(Observation observation, Proof& proof) {
-    const auto adopt_if_proven = [&](Observation other) {
-      const bool drops_connection =
-          other.script.layout.count_connections() < observation.script.layout.count_connections();
-      for (int attempt = 0; attempt < (drops_connection ? kMaxRemovalAttemptCount : 1); ++attempt) {
-        auto other_proof = prove_violation(
-            replayer_, other, {{.type = proof.violation.type}, TracingPolicy::Never}, known_bugs_);
-        if (!other_proof) continue;
-        if (!*other_proof || (*other_proof)->bug != proof.bug) break;
-        observation = std::move(other);
-        proof = std::move(**other_proof);
-        return true;
-      }
-      return false;
-    };
+  ProvenInput minimise_input(ProvenInput input) {
     // The challenge crashes, so peers need no trace for it, and it has no working target.
-    if (proof.is_traced && !proof.challenge.messages.empty()) {
-      if (auto challenge = replayer_.observe_script(proof.challenge, false))
-        adopt_if_proven(std::move(*challenge));
+    if (input.proof.is_traced && !input.proof.challenge.messages.empty()) {
+      if (auto challenge = replayer_.observe_script(input.proof.challenge, false)) {
+        auto proven =
+            prove_changed_input(replayer_, std::move(*challenge), {}, input.proof, known_bugs_);
+        if (proven && *proven) input = std::move(**proven);
+      }
     }
-    if (!proof.is_traced) {
-      const TimePoint deadline = get_current_time() + minimisation_timeout_;
-      Observation shortened =
-          drop_unneeded_messages(replayer_, observation, deadline, adopt_if_proven);
-      if (shortened.script != observation.script) adopt_if_proven(std::move(shortened));
-      if (auto blanked = blank_unneeded_words(replayer_, observation, proof.range, deadline))
-        adopt_if_proven(std::move(*blanked));
-    } else {
-      // Such a location makes peers trace the alert too.
-      proof.range.end =
-          std::min(proof.range.begin + kMaxPartialTargetBytes, observation.input.size());
+    if (!input.proof.is_traced) {
+      return prove_minimal_input(replayer_, input.observation, input.proof, known_bugs_,
+                                 minimisation_timeout_)
+          .reduced.value_or(std::move(input));
     }
-    const ReplayScript& script = observation.script;
+    // Such a location makes peers trace the alert too.
+    InputRange& range = input.proof.range;
+    range.end = std::min(range.begin + kMaxPartialTargetBytes, input.observation.input.size());
+    return input;
+  }
+
+  Finding make_finding(const ReplayScript& script, const Proof& proof) {
     const Alert alert{.type = proof.violation.type,
                       .messages = script.messages,
                       .location = to_input_location(script.messages, proof.range),
                       .layout = script.layout};
     auto [redacted, may_hold_credential] = redact_alert(replayer_, alert, proof.bug, known_bugs_);
     proven_script_ = to_script(alert);
-    return {
-        .alert = std::move(redacted), .bug = proof.bug, .may_hold_credential = may_hold_credential};
+    return {.alert = std::move(redacted),
+            .bug = proof.bug,
+            .may_hold_credential = may_hold_credential || replayer_.has_untried_values()};
   }
 
   Replayer& replayer_;

@@ -27,8 +27,6 @@ struct AnalysisRequest {
   // tried to run meanwhile.
   std::optional<std::set<Bytes>> executed_programs{};
   bool follows_crash = false;  // Of the live service.
-  // The candidates whose replays skip final timers; see AnalysisResult::deferred_indices.
-  std::set<std::size_t> timer_skipping_indices{};
 };
 
 }  // namespace tocsin

@@ -44,8 +44,6 @@ struct AnalysisResult {
   // Candidates whose violation counts only once the live service crashes or runs the program.
   // A later analysis can prove them.
   std::vector<std::size_t> unconfirmed_indices{};
-  // Candidates without a proof whose replay has skipped a timer, behind which one may lie.
-  std::vector<std::size_t> deferred_indices{};
   // The get_exec_signature values of the calls that the candidates made without a violation.
   std::vector<Bytes> permitted_exec_signatures;
   std::size_t explained_event_count = 0;  // See AnalysisRequest. A finding explains one event.
@@ -68,14 +66,16 @@ struct SessionResult {
 
 struct SelfTestResult {
   bool has_started = false;
-  bool has_answered = false;
+  std::optional<ReplayReach> reach{};  // Unset if a replica has failed, or nothing was replayed.
   bool is_traceable = false;
   Bytes reply;  // Arbitrary bytes.
   Duration replay_duration{};
   Duration trace_duration{};
   std::uint64_t instruction_count = 0;
   std::string tracing_error;
-  std::string error;  // Empty if the test passed.
+  std::string error;           // Empty if the test passed.
+  std::string login_detail{};  // For ReplayReach::Login.
+  Duration duration{};         // As in SessionResult.
 };
 
 }  // namespace tocsin

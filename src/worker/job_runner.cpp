@@ -1,8 +1,10 @@
 #include "worker/job_runner.h"
 
 #include "verifier/call_review.h"
+#include "verifier/fidelity.h"
 #include "verifier/input_filter.h"
 #include "verifier/redaction.h"
+#include "verifier/start_dependency.h"
 #include "verifier/substitute_dependency.h"
 #include "verifier/verifier.h"
 #include "worker/analysis.h"
@@ -30,7 +32,10 @@ void set_audit(worker_protocol::Report& report, const ReplayAudit& audit) {
 // The audit costs a replay, so a check that needs a filter makes it after the verdict.
 void audit_proof(ReplayBackend& backend, const ReplayScript& script, const Proof& proof,
                  worker_protocol::Report& report) {
-  if (proof.gap || proof.is_confirmed_live) return;
+  // The filter of an effect blocks no input, so a substitute cannot make it refuse a harmless one.
+  if (proof.gap || proof.is_confirmed_live || proof.canary) return;
+  // The unmodified input commits the violation too, so its own audit suffices if that is clean.
+  if (backend.has_clean_audit(script)) return;
   // The challenge or the watch ends the replay at the violation, after which nothing counts.
   ReplayAudit audit =
       backend.audit_proof(proof.challenge.messages.empty() ? script : proof.challenge, proof.watch);
@@ -49,8 +54,7 @@ TracingPolicy get_tracing_policy(const worker_protocol::Job& job) {
 
 JobRunner::JobRunner(ReplayBackend& backend, worker_protocol::Setup setup, std::string search_path,
                      ReportSender send_report)
-    : replica_settings_(backend.get_settings()),
-      setup_(std::move(setup)),
+    : setup_(std::move(setup)),
       replayer_(backend, {{setup_.allowed_programs().begin(), setup_.allowed_programs().end()},
                           std::move(search_path)}),
       send_report_(std::move(send_report)) {}
@@ -76,13 +80,16 @@ Result<JobRunner::Report> JobRunner::dispatch_job(const worker_protocol::Job& jo
   if (job.has_analysis()) return run_analysis(job);
   if (job.has_classification()) return run_classification(job);
   if (job.has_call_review()) return run_call_review(job.call_review());
+  if (job.has_start_review()) return run_start_review(job.start_review());
   if (job.has_derivation()) return run_derivation(job.derivation());
-  TOCSIN_ASSIGN_OR_RETURN(samples, decode_scripts(job.self_test().samples()));
   Report report;
-  if (const Result<> status =
-          test_service(replayer_, replica_settings_, samples, *report.mutable_self_test());
-      !status) {
-    report.set_description(status.error().message);
+  const Result<> status = test_service(replayer_, job.self_test(), *report.mutable_self_test());
+  // The scheduler repeats a job that fails, with a higher budget.
+  if (job.self_test().is_automatic()) TOCSIN_RETURN_IF_ERROR(status);
+  if (!status) report.set_description(status.error().message);
+  if (status && report.self_test().reach() == static_cast<std::uint32_t>(ReplayReach::Divergence)) {
+    TOCSIN_ASSIGN_OR_RETURN(samples, decode_scripts(job.self_test().samples()));
+    for (const ReplayScript& sample : samples) std::ignore = add_absent_paths(sample, report);
   }
   return report;
 }
@@ -92,6 +99,7 @@ Result<JobRunner::Report> JobRunner::run_check(const worker_protocol::Job& job) 
   TOCSIN_ASSIGN_OR_RETURN(alert, decode_alert(request.alert()));
   const ClaimMatching matching =
       request.accepts_any_violation() ? ClaimMatching::AnyViolation : ClaimMatching::Exact;
+  replayer_.get_backend().audit_next_replay();
   TOCSIN_ASSIGN_OR_RETURN(
       verification, verify_alert(replayer_, alert, matching, get_tracing_policy(job), known_bugs_));
   Report verdict_report;
@@ -141,8 +149,6 @@ Result<JobRunner::Report> JobRunner::run_analysis(const worker_protocol::Job& jo
   if (request.knows_executed_programs())
     executed_programs.emplace(request.executed_programs().begin(),
                               request.executed_programs().end());
-  const std::set<std::size_t> timer_skipping_indices(request.timer_skipping_indices().begin(),
-                                                     request.timer_skipping_indices().end());
   auto [result, proof, script] =
       analyse_candidates(replayer_,
                          {std::move(candidates),
@@ -150,8 +156,7 @@ Result<JobRunner::Report> JobRunner::run_analysis(const worker_protocol::Job& jo
                           {request.exec_signatures().begin(), request.exec_signatures().end()},
                           job.traces_harmless_runs(),
                           std::move(executed_programs),
-                          request.follows_crash(),
-                          timer_skipping_indices},
+                          request.follows_crash()},
                          known_bugs_, Duration(setup_.minimisation_nanoseconds()));
   Report report;
   report.set_error(result.error);
@@ -159,7 +164,6 @@ Result<JobRunner::Report> JobRunner::run_analysis(const worker_protocol::Job& jo
   analysis.set_examined_count(result.examined_count);
   for (const std::size_t index : result.unconfirmed_indices)
     analysis.add_unconfirmed_indices(index);
-  for (const std::size_t index : result.deferred_indices) analysis.add_deferred_indices(index);
   analysis.set_explained_event_count(result.explained_event_count);
   analysis.set_has_reproduced_crash(result.has_reproduced_crash);
   analysis.mutable_permitted_exec_signatures()->Assign(result.permitted_exec_signatures.begin(),
@@ -181,10 +185,8 @@ Result<JobRunner::Report> JobRunner::run_analysis(const worker_protocol::Job& jo
       result.error.empty() && !result.has_reproduced_crash) {
     TOCSIN_ASSIGN_OR_RETURN(scripts, decode_scripts(request.candidates()));
     scripts.resize(std::min(scripts.size(), kMaxObservedCandidateCount));
-    for (std::size_t index = 0; index < scripts.size(); ++index) {
-      replayer_.get_backend().set_timer_skipping(timer_skipping_indices.contains(index));
-      std::ignore = add_absent_paths(scripts[index], report);
-    }
+    replayer_.reset_assumptions();
+    for (const ReplayScript& candidate : scripts) std::ignore = add_absent_paths(candidate, report);
   }
   return report;
 }
@@ -194,20 +196,29 @@ Result<JobRunner::Report> JobRunner::run_classification(const worker_protocol::J
   if (scripts.empty()) return make_error("the job has script_count=0");
   Report report;
   for (const ReplayScript& script : scripts) {
-    TOCSIN_ASSIGN_OR_RETURN(verification,
-                            classify_script(replayer_, script, get_tracing_policy(job), known_bugs_,
-                                            job.classification().trusts_known_bugs()));
+    const bool follows_crash = job.classification().follows_crash();
+    const ProofRequest request{.tracing = get_tracing_policy(job),
+                               .trusts_known_bugs = job.classification().trusts_known_bugs(),
+                               .follows_any_timer = follows_crash};
+    TOCSIN_ASSIGN_OR_RETURN(
+        verification, classify_script(replayer_, script, request, known_bugs_, follows_crash));
     const ReplayOutcome& outcome = verification.observation.outcome;
     set_verdict(report, verification.result);
     report.set_depends_on_end_of_input(verification.proof &&
                                        verification.proof->depends_on_end_of_input);
     report.set_script_index(static_cast<std::uint32_t>(&script - scripts.data()));
+    if (verification.proof && !(job.classification().trusts_known_bugs() &&
+                                known_bugs_.contains(verification.proof->bug)))
+      audit_proof(replayer_.get_backend(), verification.observation.script, *verification.proof,
+                  report);
     if (report.has_bug()) break;
     if (outcome.sent_message_count < script.messages.size()) report.set_has_ended_early(true);
     // Screening does not need to know.
-    if (!job.classification().trusts_known_bugs())
-      follow_real_helpers(replayer_, script, verification.observation);
-    if (!verification.observation.divergence) report.set_is_faithful(true);
+    if (job.classification().trusts_known_bugs() || report.is_faithful()) continue;
+    follow_real_helpers(replayer_, script, verification.observation);
+    TOCSIN_ASSIGN_OR_RETURN(fidelity,
+                            measure_fidelity(replayer_, script, verification.observation));
+    report.set_is_faithful(fidelity.reach != ReplayReach::Divergence);
   }
   return report;
 }
@@ -215,7 +226,9 @@ Result<JobRunner::Report> JobRunner::run_classification(const worker_protocol::J
 Result<JobRunner::Report> JobRunner::run_call_review(
     const worker_protocol::CallReviewRequest& request) {
   TOCSIN_ASSIGN_OR_RETURN(script, decode_script(request.script()));
-  const ExecCall call{request.path(), {request.arguments().begin(), request.arguments().end()}};
+  const ExecCall call{request.path(),
+                      {request.arguments().begin(), request.arguments().end()},
+                      static_cast<ViolationType>(request.type())};
   TOCSIN_ASSIGN_OR_RETURN(review, review_call(replayer_, script, call,
                                               static_cast<CallRisk>(request.risk()), known_bugs_));
   Report report;
@@ -225,13 +238,26 @@ Result<JobRunner::Report> JobRunner::run_call_review(
   return report;
 }
 
+Result<JobRunner::Report> JobRunner::run_start_review(
+    const worker_protocol::StartReviewRequest& request) {
+  TOCSIN_ASSIGN_OR_RETURN(script, decode_script(request.script()));
+  TOCSIN_ASSIGN_OR_RETURN(bug, decode_bug(request.bug()));
+  TOCSIN_ASSIGN_OR_RETURN(samples, decode_scripts(request.samples()));
+  fill_script(replayer_.get_backend(), script);
+  TOCSIN_ASSIGN_OR_RETURN(gap, find_start_dependency(replayer_, script, bug, samples, known_bugs_));
+  Report report;
+  if (gap) *report.mutable_gap() = encode_gap(*gap);
+  return report;
+}
+
 Result<JobRunner::Report> JobRunner::run_derivation(
     const worker_protocol::DerivationRequest& request) {
   TOCSIN_ASSIGN_OR_RETURN(script, decode_script(request.script()));
   fill_script(replayer_.get_backend(), script);
-  TOCSIN_ASSIGN_OR_RETURN(
-      verification, classify_script(replayer_, script, TracingPolicy::WhenUnproven, known_bugs_,
-                                    /*trusts_known_bugs=*/true));
+  const ProofRequest proof_request{
+      .tracing = TracingPolicy::WhenUnproven, .trusts_known_bugs = true, .follows_any_timer = true};
+  TOCSIN_ASSIGN_OR_RETURN(verification,
+                          classify_script(replayer_, script, proof_request, known_bugs_));
   Report report;
   set_verdict(report, verification.result);
   if (!verification.proof) return report;

@@ -28,6 +28,7 @@ class JobRunner {
   [[nodiscard]] Result<Report> run_analysis(const worker_protocol::Job& job);
   [[nodiscard]] Result<Report> run_classification(const worker_protocol::Job& job);
   [[nodiscard]] Result<Report> run_call_review(const worker_protocol::CallReviewRequest& request);
+  [[nodiscard]] Result<Report> run_start_review(const worker_protocol::StartReviewRequest& request);
   [[nodiscard]] Result<Report> run_derivation(const worker_protocol::DerivationRequest& request);
   [[nodiscard]] Report send_verdict_and_make_filter(Report verdict_report,
                                                     const ReplayScript& script, const Proof& proof);
@@ -35,7 +36,6 @@ class JobRunner {
                                           bool includes_mapped_files = false);
   void send_with_statistics(Report report);
 
-  const ReplicaSettings& replica_settings_;
   worker_protocol::Setup setup_;
   Replayer replayer_;
   ReportSender send_report_;

@@ -29,6 +29,9 @@ constexpr std::size_t kScreeningBacklogCount = 4;
 constexpr int kSaturatedDelayFactor = 100;
 constexpr int kSlowCheckDelayFactor = 50;
 constexpr Duration kForgeryLifetime = 1min;
+constexpr Duration kProofAftermath = 2s;
+// The quota has regained a slice by then.
+constexpr Duration kQuotaRetryDelay = 5 * HostResources::kUrgentSlice;
 
 // Adjusts an inconclusive job for its next attempt. Returns false if it gets none.
 bool prepare_retry(Job& job, bool has_exceeded_budget, bool is_worker_lost) {
@@ -184,6 +187,19 @@ void JobScheduler::update_purpose(std::size_t worker_index) {
     resources_.schedule_rebalance();
 }
 
+// The quota is charged elapsed time, which costs nothing to measure. Once it is exhausted, a worker
+// that has been waiting for a saturated CPU gets back what it has not spent computing.
+bool JobScheduler::try_take_urgent_slice(Worker& worker) {
+  if (resources_.try_take_urgent_slice()) return true;
+  if (worker.urgent_duration < HostResources::kUrgentSlice || !is_cpu_saturated()) return false;
+  const Duration cpu_time = read_helper_cpu_time(worker.process->get_process_id());
+  const Duration used_duration = cpu_time - std::exchange(worker.cpu_time, cpu_time);
+  const Duration charged_duration = std::exchange(worker.urgent_duration, {});
+  if (used_duration <= Duration::zero() || used_duration >= charged_duration) return false;
+  resources_.return_urgent_time(charged_duration - used_duration);
+  return resources_.try_take_urgent_slice();
+}
+
 TimePoint JobScheduler::update_priority(std::size_t worker_index, TimePoint current_time) {
   Worker& worker = workers_[worker_index];
   const bool is_primary = worker_index == 0;
@@ -192,22 +208,34 @@ TimePoint JobScheduler::update_priority(std::size_t worker_index, TimePoint curr
   // The primary's job inherits the priority of one that waits for it.
   if (const Job* next_job = queue_.find_next_job(true); next_job != nullptr && is_primary)
     priority = std::min(priority, get_job_priority(*next_job));
+  // Just after a new bug's proof, further alerts and crashes are nearly always its variants or
+  // forgeries. They must not delay that filter, or the hosts that share these cores.
+  const bool is_in_aftermath = current_time < proof_time_ + kProofAftermath;
+  if (is_in_aftermath && !(worker.job && worker.job->is_filter_pending))
+    priority = std::max(priority, CpuPriority::Normal);
   if (is_primary && !resources_.can_raise_priority()) priority = CpuPriority::Normal;
 
-  if (priority != CpuPriority::Urgent && worker.slice_end_time > current_time)
-    resources_.return_urgent_time(std::exchange(worker.slice_end_time, {}) - current_time);
+  if (priority != CpuPriority::Urgent && worker.slice_end_time > current_time) {
+    const Duration unused_duration = std::exchange(worker.slice_end_time, {}) - current_time;
+    worker.urgent_duration -= unused_duration;
+    resources_.return_urgent_time(unused_duration);
+  }
+  TimePoint review_time =
+      worker.job && is_in_aftermath ? proof_time_ + kProofAftermath : TimePoint::max();
   if (priority == CpuPriority::Urgent && worker.slice_end_time <= current_time) {
-    if (resources_.try_take_urgent_slice()) {
+    if (try_take_urgent_slice(worker)) {
+      worker.urgent_duration += HostResources::kUrgentSlice;
       worker.slice_end_time = current_time + HostResources::kUrgentSlice;
     } else {
       priority = CpuPriority::Normal;
+      if (resources_.can_raise_priority()) review_time = current_time + kQuotaRetryDelay;
     }
   }
   // Without the privilege to undo it, a priority is lowered only for a job.
   const bool is_postponed = !worker.job && !resources_.can_raise_priority();
   if (!is_postponed && std::exchange(worker.priority, priority) != priority)
     set_helper_priority(worker.process->get_process_id(), priority);
-  return priority == CpuPriority::Urgent ? worker.slice_end_time : TimePoint::max();
+  return priority == CpuPriority::Urgent ? worker.slice_end_time : review_time;
 }
 
 void JobScheduler::handle_reservation_change(std::size_t worker_index) {
@@ -241,6 +269,7 @@ void JobScheduler::spawn_worker(std::size_t worker_index) {
   worker_protocol::Setup setup;
   setup.set_is_primary(worker_index == 0);
   setup.set_spare_count(worker.spare_count);
+  setup.set_run_allowance_nanoseconds(run_allowance_.count());
   setup.set_is_background(worker.priority == CpuPriority::Background);
   auto process = WorkerProcess::spawn(io_context_, options_, std::move(setup),
                                       {[this, worker_index](ByteView payload) {
@@ -293,9 +322,11 @@ void JobScheduler::handle_message(std::size_t worker_index, ByteView payload) {
     worker.last_activity_time = get_current_time();
     if (worker_index == 0) {
       status_.is_ready = true;
+      status_.has_start_gap = report->has_start_gap || find_host_file(report->unknown_paths);
       status_.error.clear();
       replica_error_.clear();
       resources_.set_replica_size(options_.service, report->replica_bytes);
+      run_allowance_ = std::clamp(report->run_allowance, Duration::zero(), kMaxRunAllowance);
     }
   }
 }
@@ -316,6 +347,7 @@ void JobScheduler::handle_report(Worker& worker, WorkerReport report) {
     status_.tracing_error = report.tracing_error;
   }
   if (report.is_filter_pending && !job.is_filter_pending) {
+    if (!is_known_bug(report.result.check.bug)) proof_time_ = get_current_time();
     deliver_report(job, std::move(report));
     job.is_filter_pending = true;
   } else {
@@ -336,7 +368,9 @@ void JobScheduler::handle_worker_loss(std::size_t worker_index, const std::strin
   }
   spawn_backoff_ = std::clamp(2 * spawn_backoff_, kMinSpawnBackoff, kMaxSpawnBackoff);
   next_spawn_time_ = get_current_time() + spawn_backoff_;
-  if (worker.is_ready || spawn_backoff_ < kMinSpawnBackoff * (1 << kMaxRetryCount)) return;
+  if (worker.is_ready ||
+      (options_.retries_start && spawn_backoff_ < kMinSpawnBackoff * (1 << kMaxRetryCount)))
+    return;
   fail_waiting_jobs(worker_index, reason);
 }
 

@@ -41,7 +41,9 @@ class JobScheduler : public std::enable_shared_from_this<JobScheduler> {
     std::size_t known_bug_count = 0;
     std::size_t spare_count = 0;  // As last sent.
     CpuPriority priority = CpuPriority::Normal;
-    TimePoint slice_end_time;  // While the priority is Urgent.
+    TimePoint slice_end_time;    // While the priority is Urgent.
+    Duration urgent_duration{};  // Charged to the quota since cpu_time was read.
+    Duration cpu_time{};
   };
 
   [[nodiscard]] std::vector<std::uint32_t>::const_iterator find_bug_position(const Bug& bug) const;
@@ -51,6 +53,7 @@ class JobScheduler : public std::enable_shared_from_this<JobScheduler> {
   void handle_reservation_change(std::size_t worker_index);
   void spawn_worker(std::size_t worker_index);
   void update_purpose(std::size_t worker_index);
+  [[nodiscard]] bool try_take_urgent_slice(Worker& worker);
   // These return the time at which to call them again.
   TimePoint defer_slow_checks(TimePoint current_time);
   TimePoint reserve_needed_worker(TimePoint current_time);
@@ -73,7 +76,9 @@ class JobScheduler : public std::enable_shared_from_this<JobScheduler> {
   TimePoint wake_time_ = TimePoint::max();
   TimePoint next_spawn_time_;
   TimePoint forgery_expiry_time_;
+  TimePoint proof_time_ = TimePoint::min();  // Of the latest proof of a new bug.
   Duration spawn_backoff_{};
+  Duration run_allowance_{};  // Only the primary worker measures it.
   std::vector<Bug> known_bugs_;
   std::vector<std::uint32_t> sorted_bug_indices_;  // Into known_bugs_.
   WorkerPoolStatus status_;

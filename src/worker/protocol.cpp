@@ -63,9 +63,6 @@ Result<AnalysisResult> decode_analysis(const worker_protocol::AnalysisReport& me
   for (const std::uint32_t index : message.unconfirmed_indices()) {
     if (index < candidate_count) result.unconfirmed_indices.push_back(index);
   }
-  for (const std::uint32_t index : message.deferred_indices()) {
-    if (index < candidate_count) result.deferred_indices.push_back(index);
-  }
   for (const auto& [candidate_index, bug_message] : message.known_bugs_by_candidate()) {
     TOCSIN_ASSIGN_OR_RETURN(bug, decode_bug(bug_message));
     if (candidate_index < candidate_count)
@@ -79,14 +76,18 @@ Result<AnalysisResult> decode_analysis(const worker_protocol::AnalysisReport& me
 }
 
 SelfTestResult decode_self_test(const worker_protocol::SelfTestReport& message, std::string error) {
-  return {.has_started = message.has_started(),
-          .has_answered = message.has_answered(),
-          .is_traceable = message.is_traceable(),
-          .reply = message.reply().substr(0, kMaxSessionBytes),
-          .replay_duration = Duration(message.replay_nanoseconds()),
-          .trace_duration = Duration(message.trace_nanoseconds()),
-          .instruction_count = message.instruction_count(),
-          .error = std::move(error)};
+  SelfTestResult result{.has_started = message.has_started(),
+                        .is_traceable = message.is_traceable(),
+                        .reply = message.reply().substr(0, kMaxSessionBytes),
+                        .replay_duration = Duration(message.replay_nanoseconds()),
+                        .trace_duration = Duration(message.trace_nanoseconds()),
+                        .instruction_count = message.instruction_count(),
+                        .error = std::move(error)};
+  if (!message.has_reach() || message.reach() >= kReplayReachCount) return result;
+  result.reach = static_cast<ReplayReach>(message.reach());
+  (result.reach == ReplayReach::Divergence ? result.error : result.login_detail) =
+      decode_text(message.detail());
+  return result;
 }
 
 Result<SessionResult> decode_verdict(const worker_protocol::Report& message) {
@@ -152,8 +153,7 @@ worker_protocol::ReplicaGap encode_gap(const ReplicaGap& gap) {
 }
 
 Result<Bug> decode_bug(const worker_protocol::Bug& message) {
-  if (message.type() < static_cast<std::uint32_t>(ViolationType::ExecutionControl) ||
-      message.type() > static_cast<std::uint32_t>(ViolationType::BufferOverflow)) {
+  if (!is_known_violation_type(message.type())) {
     return make_error("violation type={} is unknown", message.type());
   }
   const std::string& code_location = message.code_location();
@@ -190,6 +190,8 @@ Result<WorkerReport> decode_worker_report(ByteView payload, const worker_protoco
   report.native_run_count = message.native_run_count();
   report.traced_run_count = message.traced_run_count();
   report.replica_bytes = message.replica_bytes();
+  report.run_allowance = Duration(message.run_allowance_nanoseconds());
+  report.has_start_gap = message.has_start_gap();
   if (report.is_filter_pending != ((job.check().needs_filter() || job.has_analysis()) &&
                                    report.result.check.verdict == Verdict::Verified)) {
     return make_error("is_filter_pending={} contradicts the verdict", report.is_filter_pending);

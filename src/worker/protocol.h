@@ -32,6 +32,8 @@ struct WorkerReport {
   std::uint32_t native_run_count = 0;
   std::uint32_t traced_run_count = 0;
   std::uint64_t replica_bytes = 0;
+  Duration run_allowance{};
+  bool has_start_gap = false;
 
   SessionResult result;  // result.check.verdict is Inconclusive if the attempt was, for any job.
   std::optional<Filter> filter;

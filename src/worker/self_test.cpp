@@ -1,14 +1,20 @@
 #include "worker/self_test.h"
 
+#include <array>
+
 #include "platform/clock.h"
+#include "verifier/fidelity.h"
+#include "verifier/late_violation.h"
 #include "verifier/session_input.h"
 #include "verifier/substitute_dependency.h"
+#include "worker/protocol.h"
 
 namespace tocsin {
 namespace {
 
-Result<Observation> replay_request(Replayer& replayer, const ReplayScript& script,
-                                   worker_protocol::SelfTestReport& report) {
+using Report = worker_protocol::SelfTestReport;
+
+Result<Observation> replay_request(Replayer& replayer, const ReplayScript& script, Report& report) {
   const TimePoint start_time = get_current_time();
   TOCSIN_ASSIGN_OR_RETURN(observation, replayer.observe_script(script, /*inspects_heap=*/false));
   follow_real_helpers(replayer, script, observation);
@@ -18,71 +24,117 @@ Result<Observation> replay_request(Replayer& replayer, const ReplayScript& scrip
   return observation;
 }
 
+void set_result(Report& report, ReplayReach reach, const std::string& detail = {}) {
+  report.set_reach(static_cast<std::uint32_t>(reach));
+  report.set_detail(detail);
+}
+
 Result<Observation> replay_probe(Replayer& replayer, const ReplicaSettings& settings,
-                                 worker_protocol::SelfTestReport& report) {
-  TOCSIN_ASSIGN_OR_RETURN(observation,
-                          replay_request(replayer, {.messages = {settings.probe_request}}, report));
+                                 Report& report) {
+  const ReplayScript script{.messages = {settings.probe_request}};
+  TOCSIN_ASSIGN_OR_RETURN(observation, replay_request(replayer, script, report));
   if (const ReplayOutcome& outcome = observation.outcome; outcome.end != ReplayEnd::Completed) {
-    return make_error("the replay of the probe ended with {} {}", to_string(outcome.end),
-                      outcome.detail);
-  }
-  if (report.reply().empty() || report.reply().find(settings.probe_reply) == Bytes::npos) {
-    return make_error(
-        "the reply of length={} does not contain probe_reply=\"{}\"{}", report.reply().size(),
-        escape_bytes(settings.probe_reply),
-        replayer.get_backend().explain_replay({.messages = {settings.probe_request}}));
+    set_result(report, ReplayReach::Divergence,
+               fmt::format("the replay of the probe ended with {} {}", to_string(outcome.end),
+                           outcome.detail));
+  } else if (report.reply().empty() || report.reply().find(settings.probe_reply) == Bytes::npos) {
+    set_result(report, ReplayReach::Divergence,
+               fmt::format("the reply of length={} does not contain probe_reply=\"{}\"{}",
+                           report.reply().size(), escape_bytes(settings.probe_reply),
+                           replayer.get_backend().explain_replay(script)));
+  } else {
+    set_result(report, ReplayReach::End);
   }
   return observation;
 }
 
+// The result is the furthest reach of at least half of the samples' bytes. So neither one session
+// that needs live data decides it, nor one that has only a handshake.
 Result<Observation> replay_samples(Replayer& replayer, std::vector<ReplayScript> samples,
-                                   worker_protocol::SelfTestReport& report) {
-  // A connection with only a handshake is the weakest evidence.
-  std::ranges::stable_sort(samples, std::greater(), [](const ReplayScript& sample) {
+                                   Report& report) {
+  if (samples.empty()) {
+    TOCSIN_RETURN_IF_ERROR(replay_request(replayer, {}, report));
+    return make_error(
+        "a replica starts, but there is no request to replay: send the service one that it "
+        "answers, or set replica.probe_request");
+  }
+  const auto count_bytes = [](const ReplayScript& sample) {
     return count_session_bytes(sample.messages);
-  });
-  std::optional<Observation> largest;
+  };
+  std::ranges::stable_sort(samples, std::greater(), count_bytes);
+  struct Group {
+    std::size_t byte_count = 0;
+    const ReplayScript* largest = nullptr;
+    Observation observation{};
+    std::string description{};
+  };
+  std::array<Group, kReplayReachCount> groups;
+  std::size_t total_bytes = 0;
+  for (const ReplayScript& sample : samples) total_bytes += count_bytes(sample);
   for (const ReplayScript& sample : samples) {
     TOCSIN_ASSIGN_OR_RETURN(observation, replay_request(replayer, sample, report));
-    if (!report.reply().empty() && !observation.divergence) return observation;
-    if (!largest) largest = std::move(observation);
+    // An exploit that the live service has survived says nothing about the replica.
+    if (!observation.candidates.empty() && observation.outcome.signal_number != 0 &&
+        total_bytes > count_bytes(sample)) {
+      total_bytes -= count_bytes(sample);
+      continue;
+    }
+    TOCSIN_ASSIGN_OR_RETURN(fidelity, measure_fidelity(replayer, sample, observation));
+    if (fidelity.reach == ReplayReach::Divergence) {
+      TOCSIN_RETURN_IF_ERROR(visit_other_sockets(replayer, sample, [&](Observation& other) {
+        return measure_fidelity(replayer, sample, other).map([&](const Fidelity& result) {
+          if (result.reach == ReplayReach::Divergence) return false;
+          fidelity = result;
+          observation = std::move(other);
+          return true;
+        });
+      }));
+    }
+    Group& group = groups.at(static_cast<std::size_t>(fidelity.reach));
+    if (group.largest == nullptr)
+      group = {0, &sample, std::move(observation), std::move(fidelity.description)};
+    group.byte_count += count_bytes(sample);
+    if (2 * groups.back().byte_count >= total_bytes && groups.back().largest != nullptr) break;
   }
-  if (largest) {
-    report.set_reply(concatenate_messages(largest->outcome.replies));
-    return make_error(
-        "the replica answers none of sample_count={} recent sessions as the live service did; in "
-        "the largest, {}{}",
-        samples.size(), largest->divergence.value_or("it sends nothing"),
-        replayer.get_backend().explain_replay(samples[0]));
+  std::size_t index = groups.size() - 1;
+  for (std::size_t byte_count = 0; index > 0; --index) {
+    byte_count += groups.at(index).byte_count;
+    if (2 * byte_count >= total_bytes && groups.at(index).largest != nullptr) break;
   }
-  TOCSIN_RETURN_IF_ERROR(replay_request(replayer, {}, report));
-  return make_error(
-      "a replica starts, but there is no request to replay: send the service one that it answers, "
-      "or set replica.probe_request");
+  Group& group = groups.at(index);
+  const auto reach = static_cast<ReplayReach>(index);
+  if (reach == ReplayReach::Divergence) {
+    group.description = fmt::format(
+        "the replica does not answer most of sample_count={} recent sessions as the live service "
+        "did; in the largest, {}{}",
+        samples.size(), group.description, replayer.get_backend().explain_replay(*group.largest));
+  }
+  report.set_reply(concatenate_messages(group.observation.outcome.replies));
+  set_result(report, reach, group.description);
+  return std::move(group.observation);
 }
 
-}  // namespace
-
-Result<> test_service(Replayer& replayer, const ReplicaSettings& settings,
-                      std::span<const ReplayScript> samples,
-                      worker_protocol::SelfTestReport& report) {
-  TOCSIN_ASSIGN_OR_RETURN(observation,
-                          settings.probe_request.empty() || !samples.empty()
-                              ? replay_samples(replayer, {samples.begin(), samples.end()}, report)
-                              : replay_probe(replayer, settings, report));
-  report.set_has_answered(true);
-  // Detection traces a session of a later socket on the first one, if that behaves alike.
-  if (std::ranges::any_of(observation.script.layout.routes, &MessageRoute::socket_index)) {
-    auto alternative = replayer.observe_script(remove_socket_indices(observation.script),
-                                               /*inspects_heap=*/false);
-    if (alternative && !alternative->divergence) observation = std::move(*alternative);
-  }
+void measure_trace(Replayer& replayer, Observation observation, Report& report) {
   const TimePoint start_time = get_current_time();
-  if (!replayer.add_trace(observation).value_or(false)) return {};
+  if (!replayer.add_trace(observation).value_or(false)) return;
   report.set_trace_nanoseconds((get_current_time() - start_time).count());
   report.set_instruction_count(observation.trace->statistics.instruction_count);
   report.set_is_traceable(observation.trace->end == TraceEnd::Completed &&
                           observation.trace->has_data_flow);
+}
+
+}  // namespace
+
+Result<> test_service(Replayer& replayer, const worker_protocol::SelfTestRequest& request,
+                      Report& report) {
+  const ReplicaSettings& settings = replayer.get_backend().get_settings();
+  TOCSIN_ASSIGN_OR_RETURN(samples, decode_scripts(request.samples()));
+  TOCSIN_ASSIGN_OR_RETURN(observation, settings.probe_request.empty() || !samples.empty()
+                                           ? replay_samples(replayer, std::move(samples), report)
+                                           : replay_probe(replayer, settings, report));
+  if (!request.is_automatic() &&
+      report.reach() != static_cast<std::uint32_t>(ReplayReach::Divergence))
+    measure_trace(replayer, std::move(observation), report);
   return {};
 }
 

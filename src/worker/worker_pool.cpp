@@ -1,7 +1,6 @@
 #include "worker/worker_pool.h"
 
 #include <algorithm>
-#include <filesystem>
 #include <thread>
 
 #include "verifier/replay_budget.h"
@@ -23,14 +22,15 @@ WorkerPoolOptions apply_defaults(WorkerPoolOptions options) {
   return options;
 }
 
-std::optional<ReplicaGap> find_proof_gap(WorkerReport& report) {
-  if (report.result.check.gap) return report.result.check.gap;
-  // A web server examines each directory above a requested path; see ReplayBackend::audit_proof.
-  std::erase_if(report.unknown_paths, [](const std::filesystem::path& path) {
-    std::error_code error;
-    return path.has_filename() && is_directory(path, error);
-  });
-  return find_host_file(report.unknown_paths);
+std::optional<ReplicaGap> find_proof_gap(const WorkerReport& report) {
+  return report.result.check.gap ? report.result.check.gap : find_host_file(report.unknown_paths);
+}
+
+void contain_dependent_proof(WorkerReport& report) {
+  CheckResult& result = report.result.check;
+  if (result.verdict != Verdict::Verified || result.gap) return;
+  result.gap = find_host_file(report.unknown_paths);
+  if (result.gap) result.description += ", contained: " + describe_gap(*result.gap);
 }
 
 // A proof whose filter is the job's second report.
@@ -42,7 +42,10 @@ struct PendingFilter {
     const bool is_usable = report.filter && report.filter->type == bug.type &&
                            report.filter->code_location == bug.code_location;
     Filter filter = is_usable ? std::move(*report.filter) : make_script_filter(bug, script);
-    const std::optional<ReplicaGap> gap = find_proof_gap(report);
+    std::optional<ReplicaGap> gap = find_proof_gap(report);
+    // The report that carries the filter also carries the audit.
+    if (!gap && report.result.check.verdict == Verdict::Inconclusive)
+      gap = {ResourceKind::Limit, "the audit has failed: " + report.result.check.description};
     filter.substitute = gap ? describe_gap(*gap) : "";
     return filter;
   }
@@ -86,10 +89,8 @@ void WorkerPool::check_alert(const Alert& alert, ClaimMatching matching, CheckHa
         if (result.verdict == Verdict::Refuted) {
           if (auto gap = find_host_file(report.unknown_paths))
             result = make_unverifiable_result(std::move(*gap));
-        } else if (result.verdict == Verdict::Verified && !result.gap) {
-          result.gap = find_proof_gap(report);
-          if (result.gap) result.description += ", contained: " + describe_gap(*result.gap);
         }
+        contain_dependent_proof(report);
         handlers.on_verdict(result);
       };
   scheduler_->submit_job(std::move(job));
@@ -104,8 +105,6 @@ void WorkerPool::analyse_sessions(const AnalysisRequest& request,
   encode_scripts(request.candidates, *analysis.mutable_candidates());
   analysis.set_event_count(request.event_count);
   analysis.set_follows_crash(request.follows_crash);
-  for (const std::size_t index : request.timer_skipping_indices)
-    analysis.add_timer_skipping_indices(index);
   if (const auto& names = request.executed_programs) {
     analysis.set_knows_executed_programs(true);
     analysis.mutable_executed_programs()->Assign(names->begin(), names->end());
@@ -132,12 +131,14 @@ void WorkerPool::analyse_sessions(const AnalysisRequest& request,
 }
 
 void WorkerPool::classify_session(JobKind kind, const std::vector<ReplayScript>& scripts,
-                                  SessionHandler handler) {
+                                  SessionHandler handler, bool follows_crash) {
   Job job{.kind = kind};
+  job.request.mutable_classification()->set_follows_crash(follows_crash);
   job.request.mutable_classification()->set_trusts_known_bugs(kind == JobKind::Screening);
   job.request.set_traces_harmless_runs(true);
   encode_scripts(scripts, *job.request.mutable_classification()->mutable_scripts());
   job.on_report = [handler = std::move(handler)](WorkerReport report) {
+    contain_dependent_proof(report);
     handler(std::move(report.result));
   };
   scheduler_->submit_job(std::move(job));
@@ -151,6 +152,7 @@ void WorkerPool::review_call(const ReplayScript& script, const ExecCall& call, C
   request.set_path(call.path);
   request.mutable_arguments()->Assign(call.arguments.begin(), call.arguments.end());
   request.set_risk(static_cast<std::uint32_t>(risk));
+  request.set_type(static_cast<std::uint32_t>(call.type));
   job.on_report = [handler = std::move(handler)](WorkerReport report) {
     handler(std::move(report.result));
   };
@@ -170,12 +172,34 @@ void WorkerPool::derive_input_filter(const ReplayScript& script, bool needs_exec
   scheduler_->submit_job(std::move(job));
 }
 
-void WorkerPool::run_self_test(std::function<void(SelfTestResult)> handler,
-                               const std::vector<ReplayScript>& samples) {
-  Job job{.kind = JobKind::Test};
-  encode_scripts(samples, *job.request.mutable_self_test()->mutable_samples());
+void WorkerPool::review_start(const ReplayScript& script, const Bug& bug,
+                              const std::vector<ReplayScript>& samples,
+                              std::function<void(std::optional<ReplicaGap>)> handler) {
+  Job job{.kind = JobKind::Derivation};
+  // A start can take until its timeout, so the primary worker must not run this.
   job.request.set_budget_level(kReplayBudgets.size() - 1);
+  worker_protocol::StartReviewRequest& request = *job.request.mutable_start_review();
+  request.set_script(encode_script(script));
+  *request.mutable_bug() = encode_bug(bug);
+  encode_scripts(samples, *request.mutable_samples());
   job.on_report = [handler = std::move(handler)](WorkerReport report) {
+    handler(std::move(report.result.check.gap));
+  };
+  scheduler_->submit_job(std::move(job));
+}
+
+void WorkerPool::run_self_test(std::function<void(SelfTestResult)> handler,
+                               const std::vector<ReplayScript>& samples, JobKind kind) {
+  Job job{.kind = kind};
+  job.request.mutable_self_test()->set_is_automatic(kind != JobKind::Test);
+  encode_scripts(samples, *job.request.mutable_self_test()->mutable_samples());
+  if (kind == JobKind::Test) job.request.set_budget_level(kReplayBudgets.size() - 1);
+  job.on_report = [handler = std::move(handler),
+                   scheduler = scheduler_.get()](WorkerReport report) {
+    if (scheduler->request_libraries(report))
+      report.self_test.error +=
+          "; replicas now get installed files that it lacked, so repeat the test";
+    report.self_test.duration = report.result.duration;
     handler(std::move(report.self_test));
   };
   scheduler_->submit_job(std::move(job));

@@ -38,6 +38,8 @@ struct WorkerPoolOptions {
   Duration job_timeout{};
   // Without tracing, filters are exact matches and shadow replay sees only hijacks that crash.
   bool use_tracing = true;
+  // Otherwise the waiting jobs fail with the first start of a replica.
+  bool retries_start = true;
   // Minimisation delays the alert for the whole fleet. Its optional trials stop after this time.
   Duration minimisation_timeout = std::chrono::milliseconds(10);
   // Optional. It receives the paths at which a replay may have lacked a library, and returns true
@@ -56,8 +58,9 @@ struct JobCounters {
 };
 
 struct WorkerPoolStatus {
-  bool is_ready = false;  // The primary worker has started a replica.
-  std::string error;      // Why the service cannot be verified; empty if it can.
+  bool is_ready = false;       // The primary worker has started a replica.
+  bool has_start_gap = false;  // See WorkerPool::review_start.
+  std::string error;           // Why the service cannot be verified; empty if it can.
   // Why the last trace failed; empty if it did not.
   std::string tracing_error;
   std::size_t worker_count = 0;
@@ -106,9 +109,11 @@ class WorkerPool {
                         std::function<void(Filter)> on_filter);
 
   // Replays each form of one session and half-closes. kind is Screening, Test (for `filter test`)
-  // or Shadow. The last two also trace a session whose native run shows nothing.
+  // or Shadow. The last two also trace a session whose native run shows nothing. With
+  // follows_crash, it also looks behind every timer, and on the other sockets of the session's
+  // port.
   void classify_session(JobKind kind, const std::vector<ReplayScript>& scripts,
-                        SessionHandler handler);
+                        SessionHandler handler, bool follows_crash = false);
 
   // Replays a session that may have caused a paused call of the live service. Of the result, only
   // call_evidence counts, and the bug if the verdict is Verified.
@@ -119,9 +124,16 @@ class WorkerPool {
   void derive_input_filter(const ReplayScript& script, bool needs_execution_filter,
                            std::function<void(std::optional<Filter>)> handler);
 
+  // Calls the handler with the substitute of the replica's start that a proven script needs, if
+  // there is evidence of one; see verifier/start_dependency.h. It has the lowest priority.
+  void review_start(const ReplayScript& script, const Bug& bug,
+                    const std::vector<ReplayScript>& samples,
+                    std::function<void(std::optional<ReplicaGap>)> handler);
+
   // `samples` are sessions that the live service has answered. They stand in for a probe request.
+  // kind is Test, or Shadow for a test that nobody waits for, which traces nothing.
   void run_self_test(std::function<void(SelfTestResult)> handler,
-                     const std::vector<ReplayScript>& samples = {});
+                     const std::vector<ReplayScript>& samples = {}, JobKind kind = JobKind::Test);
 
   // A known bug has a filter on this build. The pool adds those for which it derives a filter; the
   // caller adds those that it loads from the store.

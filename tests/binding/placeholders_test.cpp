@@ -5,6 +5,7 @@
 
 #include "binding/request_values.h"
 #include "binding/script_binder.h"
+#include "binding/value_transform.h"
 
 namespace tocsin::binding {
 namespace {
@@ -73,9 +74,10 @@ TEST(Placeholders, take_the_longer_password_of_another_host_and_move_the_locatio
 }
 
 TEST(Placeholders, distinguish_more_passwords_under_one_label_than_hash_values) {
-  Texts texts(1);
+  Bytes content;
   for (int number = 100; number < 400; ++number)
-    texts[0].content += "password dummy" + std::to_string(number) + "\n";
+    content += "password dummy" + std::to_string(number) + "\n";
+  const Texts texts{{"", content}};
   for (int number = 100; number < 400; ++number) {
     const Bytes request = "LOGIN dummy" + std::to_string(number) + "\n";
     const ReplayScript script = redact_request(request, texts);
@@ -110,7 +112,8 @@ TEST(Placeholders, fill_the_reference_in_an_alert_of_version_0_5_0) {
 
 RC_GTEST_PROP(Placeholders, forged_ones_leave_a_valid_script,
               (const Bytes& message, const Bytes& configuration)) {
-  const Texts texts{{"a.conf", configuration + "\npassword dummy"}};
+  const Bytes content = configuration + "\npassword dummy";
+  const Texts texts{{"a.conf", content}};
   const auto values = list_configuration_values(texts);
   ReplayScript script{{message + " text"}};
   const std::size_t size = script.messages[0].size();
@@ -124,6 +127,35 @@ RC_GTEST_PROP(Placeholders, forged_ones_leave_a_valid_script,
   fill_placeholders(script, location, values);
   RC_ASSERT(script.layout.empty());
   RC_ASSERT(location.offset + location.length <= script.messages[0].size());
+}
+
+RC_GTEST_PROP(ValuePrefilter, passes_a_value_in_each_encoding,
+              (const Bytes& prefix, const Bytes& text, const Bytes& suffix)) {
+  using enum ValueTransform;
+  const Bytes value = text + "key";
+  const auto transform = *rc::gen::element(Identity, EncodePercent, EncodeHex, EncodeUpperHex,
+                                           EncodeBase64, ReplaceBasicPassword);
+  const Bytes encoded = transform_value(value, transform, "dXNlcjpvbGQ=").value();
+  const ValuePrefilter prefilter({"first", prefix + "  " + encoded + "  " + suffix});
+  RC_ASSERT(prefilter.may_contain_value(value));
+}
+
+TEST(ConfigurationValues, keep_their_numbers_if_others_are_not_selected) {
+  const Texts texts{{"a.conf", "password first\npassword second\n"}};
+  const ValuePrefilter prefilter({"LOGIN second\n"});
+  const auto values = list_configuration_values(
+      texts, [&](ByteView value) { return prefilter.may_contain_value(value); });
+  ASSERT_FALSE(values.empty());
+  for (const ConfigurationValue& value : values) {
+    EXPECT_EQ(value.text, "second");
+    EXPECT_EQ(value.number, 2);
+  }
+}
+
+RC_GTEST_PROP(CodeWords, are_found_at_any_offset, (const Bytes& prefix, const Bytes& suffix)) {
+  RC_ASSERT(has_code_word(prefix + '\0' + "LABEL" + '\0' + suffix, "label", /*is_library=*/true));
+  RC_ASSERT(!has_code_word(Bytes(prefix.size(), ' ') + "labels" + Bytes(suffix.size(), ' '),
+                           "label", true));
 }
 
 RC_GTEST_PROP(RequestValues, lie_in_order_inside_their_message, (const Bytes& message)) {

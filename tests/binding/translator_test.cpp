@@ -196,6 +196,15 @@ TEST(Translator, an_aligned_field_in_replies_of_different_lengths_is_no_guess) {
   }
 }
 
+TEST(Translator, keeps_the_line_ends_of_a_protocol_whose_stored_data_is_binary) {
+  Translator translator;
+  translator.add_replies({1, 1}, "$12\r\n\x81\x93\xa5\xb7\xc9\xdb\xed\xff\x91\xa3\xb5\xc7\r\n",
+                         "$6\r\n\xe1\x84\x96\xa8\xba\xcc\r\n");
+  Guesses guesses{.literal = kNumberGuesses};
+  EXPECT_EQ(translator.translate_request({1, 2}, "*1\r\n$12\r\nPARCEL.LABEL\r\n", &guesses),
+            std::nullopt);
+}
+
 TEST(Translator, keeps_a_cookie_that_is_in_use) {
   Translator translator(std::size_t{64} << 10);
   for (std::uint64_t number = 0; number < 10000; number += 2) {
@@ -218,15 +227,14 @@ TEST(Translator, stored_data_cannot_turn_a_short_value_into_a_long_one) {
 }
 
 TEST(Translator, shifts_towards_the_live_number_past_issued_numbers) {
-  const auto shift_request = [](int live_stock, bool is_replica_fresh = true) {
+  const auto shift_request = [](int live_stock) {
     Translator translator;
     translator.add_replies({1, 1}, fmt::format("STOCK {}\n", live_stock - 1), "STOCK 50000\n");
     translator.add_replies({1, 1}, fmt::format("STOCK {}\n", live_stock), "STOCK 50001\n");
-    Guesses guesses{.shifted = kNumberGuesses, .is_replica_fresh = is_replica_fresh};
+    Guesses guesses{.shifted = kNumberGuesses};
     return translator.translate_request({1, 1}, fmt::format("PRINT {}\n", live_stock), &guesses);
   };
   EXPECT_EQ(shift_request(499), "PRINT 49999\n");
-  EXPECT_EQ(shift_request(499, /*is_replica_fresh=*/false), "PRINT 50002\n");
   // No unissued number lies between 49999 and 50001.
   EXPECT_EQ(shift_request(49999), "PRINT 50002\n");
 }

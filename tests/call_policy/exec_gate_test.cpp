@@ -108,6 +108,39 @@ TEST_F(ExecGateTest, unanswered_call_is_decided_by_its_risk_and_teaches_nothing)
   EXPECT_FALSE(is_cleared("logrotate", Low));
 }
 
+TEST_F(ExecGateTest, pending_review_keeps_calls_from_failing_up_to_a_limit) {
+  EXPECT_EQ(admit_script(1, "echo dock"), Pause);
+  EXPECT_EQ(admit_script(2, "echo gate"), Pause);
+  const TimePoint deadline = current_time_ + ExecGate::kMaxPauseDuration;
+  for (; current_time_ < deadline; current_time_ += ExecGate::kFailTimeout / 5) {
+    ASSERT_EQ(gate_.take_released_task(current_time_), std::nullopt);
+    answer_last_query(current_time_ == deadline - ExecGate::kFailTimeout ? AllowCall : Pending);
+    if (const auto task_id = gate_.take_released_task(current_time_)) {
+      EXPECT_EQ(admit_script(*task_id, "echo dock"), ExecAction::Run);
+    }
+  }
+  EXPECT_EQ(queries_.size(), 2);
+  EXPECT_EQ(gate_.take_released_task(current_time_), 2);
+  EXPECT_EQ(admit_script(2, "echo gate"), Fail);
+}
+
+TEST_F(ExecGateTest, pending_review_clears_nothing_and_delays_no_call_of_low_risk) {
+  EXPECT_EQ(admit_script(1, "logrotate", Low), Pause);
+  answer_last_query(Pending);
+  EXPECT_EQ(gate_.get_next_release_time(), current_time_ + ExecGate::kRunTimeout);
+  EXPECT_FALSE(is_cleared("logrotate", Low));
+}
+
+TEST_F(ExecGateTest, pending_review_keeps_a_familiar_call_from_running) {
+  EXPECT_EQ(admit_script(1, "expr marker", Familiar), Pause);
+  answer_last_query(Pending);
+  current_time_ += ExecGate::kRunTimeout;
+  EXPECT_EQ(gate_.take_released_task(current_time_), std::nullopt);
+  answer_last_query(Refuse);
+  EXPECT_EQ(gate_.take_released_task(current_time_), 1);
+  EXPECT_EQ(admit_script(1, "expr marker", Familiar), Fail);
+}
+
 TEST_F(ExecGateTest, late_answer_clears_later_calls) {
   EXPECT_EQ(admit_script(1, "logrotate", Low), Pause);
   current_time_ += ExecGate::kRunTimeout;

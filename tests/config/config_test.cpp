@@ -52,6 +52,7 @@ TEST(Config, reads_settings_of_existing_service) {
   const Config config = require_value(parse_with_host_keys(kServiceHeader + R"(
 listen = "10.0.0.5:6379"
 backend = "127.0.0.1:6379"
+command = ["/opt/manifestd"]
 allow = ["10.0.0.0/8"]
 mode = "observe"
 framing = "length-prefixed"
@@ -105,6 +106,18 @@ TEST(Config, names_file_line_key_and_value_of_invalid_setting) {
   }
 }
 
+TEST(Config, gives_a_udp_service_an_ipv4_backend_unless_its_listener_has_that_port) {
+  const auto get_address = [](const std::string& keys) {
+    return require_value(parse_with_host_keys(kService + keys))
+        .services.at(0)
+        .supervisor.backend.value()
+        .address;
+  };
+  EXPECT_EQ(get_address("backend = '[::1]:7001'\nprotocol = 'udp'"), "127.0.0.1");
+  EXPECT_EQ(get_address("backend = '[::1]:7000'\nprotocol = 'udp'"), "::1");
+  EXPECT_EQ(get_address("backend = '[::1]:7001'"), "::1");
+}
+
 TEST(Config, attaches_a_unit_or_cgroup_without_further_keys) {
   const Config config = require_value(parse_with_host_keys(
       kServiceHeader + "unit = 'manifest@east'\n" +
@@ -121,6 +134,35 @@ TEST(Config, gives_a_command_on_the_kernel_path_the_public_port) {
   const Config config = require_value(parse_with_host_keys(kService + "data_path = 'kernel'\n"));
   EXPECT_EQ(config.services.at(0).supervisor.service_port, 7000);
   EXPECT_FALSE(config.services.at(0).target.is_set());
+}
+
+TEST(Config, gives_a_transparent_command_the_kernel_path) {
+  const std::string table = kServiceHeader + "listen = '[::]:69'\nclient_address = 'transparent'\n";
+  for (const std::string& keys :
+       {kCommand, kCommand + "backend = '127.0.0.1:7001'",
+        std::string("command = ['/opt/manifestd']\nservice_port = 69\n[[service.listener]]\n"
+                    "listen = '[::]:53'\nservice_port = 53\nbackend_port = 61001")}) {
+    const ServiceConfig service = require_value(parse_with_host_keys(table + keys)).services.at(0);
+    EXPECT_EQ(service.guard.data_path, DataPath::Kernel);
+    EXPECT_EQ(service.supervisor.service_port, 69);
+    EXPECT_FALSE(service.supervisor.backend.has_value());
+  }
+  EXPECT_TRUE(has_error(parse_with_host_keys(table + kCommand + "service_port = 7000"),
+                        "make the command bind listen=\"[::]:69\" instead of port=7000"));
+  EXPECT_TRUE(
+      has_error(parse_with_host_keys(kService + "client_address = 'transparent'\nmode = 'observe'"),
+                "refuses no client"));
+  EXPECT_TRUE(has_error(parse_with_host_keys(table + kCommand + "data_path = 'proxy'"),
+                        "requires data_path=\"kernel\""));
+}
+
+TEST(Config, names_the_upgrade_step_for_the_table_of_a_wrapped_unit) {
+  for (const char* keys : {"backend = '127.0.0.1:7001'", "service_port = 7000\nuser = 'depot'",
+                           "service_port = 7000\nclient_address = 'transparent'"}) {
+    EXPECT_TRUE(
+        has_error(parse_with_host_keys(kServiceHeader + kListen + keys), "tocsin service adopt"));
+  }
+  EXPECT_TRUE(parse_with_host_keys("supervisor_socket_directory = 'run'\n" + kService));
 }
 
 TEST(Config, refuses_invalid_attachments) {

@@ -59,8 +59,8 @@ class FilteredService {
 
  private:
   Verification classify_session(const Session& session) {
-    return require_value(
-        classify_script(replayer_, {.messages = session}, TracingPolicy::WhenUnproven, bugs_));
+    return require_value(classify_script(replayer_, {.messages = session},
+                                         {.tracing = TracingPolicy::WhenUnproven}, bugs_));
   }
 
   static ReplicaSettings make_settings() {

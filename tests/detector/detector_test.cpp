@@ -20,15 +20,30 @@ struct DetectorFixture : PoolFixture {
 
   DetectorFixture(WorkerPoolOptions options, DetectorSettings settings)
       : PoolFixture(std::move(options)),
-        detector(io_context, pool, settings,
-                 {[this](const Detector::SessionsHandler& handler) {
-                    handler(log.get_recent_sessions(get_current_time()));
-                  },
-                  [this](Detection detection) { detections.push_back(std::move(detection)); },
-                  [this](const Bug&, const ObservedSession& session) {
-                    known_bug_session_ids.push_back(session.session_id);
-                  },
-                  [this] { detection_counts_at_finish.push_back(detections.size()); }}) {}
+        detector(
+            io_context, pool, settings,
+            {[this](const Detector::SessionsHandler& handler) {
+               ++log_copy_count;
+               handler(log.get_recent_sessions(get_current_time()));
+             },
+             [this](Detection detection) { detections.push_back(std::move(detection)); },
+             [this](const Bug&, const ObservedSession& session) {
+               known_bug_session_ids.push_back(session.session_id);
+             },
+             [this] { detection_counts_at_finish.push_back(detections.size()); },
+             {},
+             {},
+             {},
+             {},
+             [this](const std::vector<Bytes>& hints, const Detector::SessionsHandler& handler) {
+               handler(log.get_suspect_sessions(hints, get_current_time()));
+             }}) {}
+
+  // One search can take dozens of replays, and its successor waits four times as long.
+  void run_until(const std::function<bool()>& predicate) {
+    if (!wait_until(io_context, predicate, 8 * kTestTimeout))
+      throw std::runtime_error("wait_until timed out");
+  }
 
   // The client's port is the session's index.
   ObservedSession log_session(const Session& messages) {
@@ -65,6 +80,7 @@ struct DetectorFixture : PoolFixture {
   SessionLog log;
   SessionLog::Handle last_session;
   std::uint16_t logged_count = 0;
+  std::size_t log_copy_count = 0;
   std::vector<Detection> detections;
   std::vector<std::uint64_t> known_bug_session_ids;
   std::vector<std::size_t> detection_counts_at_finish;
@@ -82,6 +98,19 @@ TEST(CrashMonitor, replays_session_with_faulting_address_first) {
   EXPECT_EQ(fixture.detections[0].source, DetectionSource::CrashMonitor);
   // Three runs prove the first candidate, and one tries it with its values overwritten.
   EXPECT_LE(fixture.count_runs(JobKind::Analysis), 4);
+}
+
+TEST(CrashMonitor, raises_alert_for_a_suspect_without_a_copy_of_the_log) {
+  DetectorFixture fixture;
+  fixture.log_benign_sessions(500);
+  fixture.log_session(freight::build_label_trigger());
+  fixture.log_benign_sessions(500);
+  fixture.detector.report_crash(freight::kUnmappedAddress);
+  // The copy for a slow analysis is requested from the event loop.
+  EXPECT_EQ(fixture.log_copy_count, 0);
+  fixture.wait_for_detections(1);
+  EXPECT_EQ(fixture.detections[0].client.port, 500);
+  EXPECT_EQ(fixture.get_counters(JobKind::Analysis).job_count, 1);
 }
 
 TEST(CrashMonitor, finds_session_behind_a_full_listen_queue) {
@@ -149,13 +178,41 @@ TEST(CrashMonitor, removes_data_that_proof_does_not_need) {
   EXPECT_TRUE(has_verdict(fixture.check_alert(alert), Verdict::Verified));
 }
 
+TEST(CrashMonitor, removes_binary_and_utf8_values_of_pipelined_requests) {
+  DetectorFixture fixture;
+  const Bytes name = "\xd0\x98\xd1\x80\xd0\xb8\xd0\xbd\xd0\xb0";
+  const Bytes key = "\x9e\x01\xf8\x23\x80\x07\x16\xbf\xfe\x2d\x93\xc1";
+  fixture.log_session({encode_request('N', encode_field('C', name)) +
+                       encode_request('N', encode_field('C', key)) +
+                       freight::build_label_trigger().front()});
+  fixture.detector.report_crash(freight::kUnmappedAddress);
+  fixture.wait_for_detections(1);
+  const Alert& alert = fixture.detections[0].finding.alert;
+  for (const Bytes& secret : {name, key})
+    EXPECT_THAT(concatenate_messages(alert.messages), Not(HasSubstr(secret.substr(2, 3))));
+  EXPECT_TRUE(has_verdict(fixture.check_alert(alert), Verdict::Verified));
+}
+
+TEST(CrashMonitor, overwrites_values_without_a_trial_of_their_own) {
+  DetectorFixture fixture;
+  const Bytes name = "secret" + Bytes(66, 'x') + freight::encode_address(freight::kUnmappedAddress);
+  fixture.log_session({encode_request('L', encode_field('C', "hidden") + encode_field('N', name))});
+  fixture.detector.report_crash(freight::kUnmappedAddress);
+  fixture.wait_for_detections(1);
+  // The recorded input, its challenge with filler, and the watch that names the recorded one's bug.
+  EXPECT_EQ(fixture.get_counters(JobKind::Analysis).native_run_count, 3);
+  const Alert& alert = fixture.detections[0].finding.alert;
+  EXPECT_THAT(alert.messages,
+              testing::ElementsAre(Not(testing::AnyOf(HasSubstr("secret"), HasSubstr("hidden")))));
+  EXPECT_TRUE(has_verdict(fixture.check_alert(alert), Verdict::Verified));
+}
+
 TEST(CrashMonitor, raises_nothing_for_plain_crash_and_replays_each_session_once) {
   DetectorFixture fixture;
   fixture.log_benign_sessions(3);
-  for (std::uint64_t count = 1; count <= 2; ++count) {
+  for (int count = 0; count < 2; ++count) {
     fixture.log_session({freight::build_crash_request()});
-    fixture.detector.report_crash(std::nullopt);
-    fixture.wait_for_jobs(JobKind::Analysis, count);
+    fixture.analyse_crash();
   }
   EXPECT_TRUE(fixture.detections.empty());
   EXPECT_EQ(fixture.get_counters(JobKind::Analysis).native_run_count, 5);

@@ -8,6 +8,8 @@ namespace {
 // Two crashes and three sessions, latest first. Each session has two segmentations.
 class SessionSearchTest : public testing::Test {
  protected:
+  SessionSearchTest() { search_.add_log({make_session(0), make_session(1), make_session(2)}); }
+
   static ObservedSession make_session(int index) {
     return {.session_id = static_cast<std::uint64_t>(index),
             .messages = {"a", "b"},
@@ -28,8 +30,7 @@ class SessionSearchTest : public testing::Test {
   }
 
   ExaminedSessions examined_sessions_;
-  SessionSearch search_{
-      {.crash_count = 2}, {make_session(0), make_session(1), make_session(2)}, examined_sessions_};
+  SessionSearch search_{{.crash_count = 2}, examined_sessions_};
 };
 
 TEST_F(SessionSearchTest, two_forms_of_one_session_explain_one_crash) {

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
+#include <asio/ip/network_v4.hpp>
 #include <set>
 
 #include "drill/traffic.h"
@@ -137,6 +138,35 @@ TEST(DrillPlan, gives_each_host_to_one_machine_of_its_site) {
   options.machine_index = 0;
   options.base_port = 16380;
   EXPECT_TRUE(has_error(make_plan(options), "ports above 16383"));
+}
+
+TEST(DrillPlan, divides_machines_into_sites_if_sites_outnumber_them) {
+  DrillOptions options{.scenario = {.host_count = 100, .site_count = 7},
+                       .machines = {"192.0.2.1", "192.0.2.2", "192.0.2.3"}};
+  const DrillPlan plan = require_value(make_plan(options));
+  std::map<std::size_t, std::set<std::size_t>> machines_by_site;
+  for (std::size_t host = 0; host < plan.placements.size(); ++host)
+    machines_by_site[plan.layout.hosts[host].site].insert(plan.placements[host].machine);
+  EXPECT_EQ(machines_by_site,
+            (decltype(machines_by_site){
+                {0, {0}}, {1, {0}}, {2, {1}}, {3, {1}}, {4, {2}}, {5, {2}}, {6, {2}}}));
+  options.scenario.site_count = 101;
+  EXPECT_TRUE(has_error(make_plan(options), "--sites=101 with --hosts=100 leaves a site"));
+}
+
+TEST(DrillPlan, gives_each_of_1000_sites_its_own_network) {
+  const DrillPlan plan =
+      require_value(make_plan({.scenario = {.host_count = 4000, .site_count = 1000}}));
+  std::set<std::uint32_t> addresses;
+  for (std::size_t host = 0; host < plan.placements.size(); ++host) {
+    const std::size_t site = plan.layout.hosts[host].site;
+    const auto address = asio::ip::make_address_v4(plan.placements[host].peer_endpoint.address);
+    const auto network = asio::ip::make_network_v4(get_site_network(site));
+    ASSERT_EQ(asio::ip::network_v4(address, network.prefix_length()).canonical(), network);
+    ASSERT_EQ(find_address_site(address.to_uint()), site);
+    addresses.insert(address.to_uint());
+  }
+  EXPECT_EQ(addresses.size(), 4000U);
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 
 #include "drill/clock_sync.h"
 #include "drill/record.h"
+#include "drill/task_times.h"
 #include "tests/support/result_matchers.h"
 
 namespace tocsin::drill {
@@ -176,6 +177,16 @@ TEST_F(DrillReport, keeps_a_host_infected_after_the_first_trigger_in_honest_coun
   EXPECT_EQ(report.at("passed"), false);
 }
 
+TEST_F(DrillReport, attributes_a_lost_request_to_an_infection_from_its_trigger_on) {
+  add_event(1, 1030ms, "host_infected", {{"sent_unix_ns", to_local_time(1, 1010ms)}});
+  add_benign_failure(1, 1002ms, 1009ms);
+  add_benign_failure(1, 1005ms, 1020ms);
+  const Json report = build_merged_report();
+  EXPECT_EQ(report.at("benign_blocked_count"), 1);
+  EXPECT_EQ(report.at("benign_lost_to_infection_count"), 1);
+  EXPECT_EQ(report.at("passed"), false);
+}
+
 TEST_F(DrillReport, divides_the_time_of_the_slowest_host_into_stages) {
   add_event(1, 1040ms, "alert_verified",
             {{"filter_id", "bug"}, {"queue_ms", 7}, {"check_ms", 4}, {"failed_check_count", 3}});
@@ -191,7 +202,99 @@ TEST_F(DrillReport, divides_the_time_of_the_slowest_host_into_stages) {
                                                                    {"derivation_ms", 2},
                                                                    {"enforcement_ms", 3},
                                                                    {"save_ms", 5},
+                                                                   {"network_ms", 0},
+                                                                   {"commit_ms", 0},
+                                                                   {"hop_count", 0},
+                                                                   {"cause", "own_work"},
                                                                    {"failed_check_count", 3}}));
+}
+
+// Host 0 raises the alert at 8 ms. Host 1 receives it at 29 ms and saves its filter at 50 ms.
+class DrillPhases : public DrillReport {
+ protected:
+  void SetUp() override {
+    DrillReport::SetUp();
+    add_event(0, 1008ms, "alert_raised", {{"filter_id", "bug"}});
+    add_event(1, 1040ms, "alert_verified",
+              {{"filter_id", "bug"}, {"queue_ms", 7}, {"check_ms", 4}});
+    add_event(1, 1041ms, "alert_forwarded", {{"filter_id", "bug"}, {"sender", "host-0"}});
+    add_event(1, 1042ms, "filter_derived", {{"filter_id", "bug"}});
+    add_event(1, 1045ms, "filter_enforced", {{"filter_id", "bug"}});
+  }
+};
+
+TEST_F(DrillPhases, gives_the_last_time_of_each_phase_on_the_reference_clock) {
+  std::vector<std::pair<std::string, double>> last_times;
+  for (const Json& phase : Json(build_merged_report().at("phases")))
+    last_times.emplace_back(phase.at("phase"), phase.at("last_ms"));
+  EXPECT_EQ(last_times, (decltype(last_times){{"detected", 2},
+                                              {"alert_built", 8},
+                                              {"received", 29},
+                                              {"check_started", 36},
+                                              {"proved", 40},
+                                              {"forwarded", 41},
+                                              {"filter_derived", 42},
+                                              {"enforced", 45},
+                                              {"saved", 50}}));
+}
+
+TEST_F(DrillPhases, divides_the_mean_time_of_a_host_into_states) {
+  EXPECT_EQ(build_merged_report().at("host_states_ms"), Json({{"waiting_for_origin", 8},
+                                                              {"waiting_for_sender", 0},
+                                                              {"network", 21 / 2.0},
+                                                              {"check_queue", 7 / 2.0},
+                                                              {"check", 4 / 2.0},
+                                                              {"derivation", (12 + 2) / 2.0},
+                                                              {"enforcement", 3 / 2.0},
+                                                              {"disk", 5 / 2.0},
+                                                              {"finished", 30 / 2.0}}));
+}
+
+TEST_F(DrillPhases, traces_the_path_to_the_last_host) {
+  const Json path = build_merged_report().at("last_host_path");
+  ASSERT_EQ(path.size(), 2U);
+  EXPECT_EQ(path[0].at("name"), "host-0");
+  EXPECT_EQ(path[1].at("network_ms"), 21);
+  EXPECT_EQ(path[1].at("hop_count"), 1);
+}
+
+TEST_F(DrillPhases, counts_the_limit_from_the_round_trip_and_the_hosts_per_core) {
+  add_event(1, 3s, "resources_measured",
+            {{"machine", 1}, {"core_count", 8}, {"resources", Json::object()}});
+  const Json limit = build_merged_report().at("limit");
+  EXPECT_EQ(limit.at("network_ms"), 2);
+  EXPECT_DOUBLE_EQ(limit.at("total_ms"), 2 + 2 * limit.at("host_cpu_ms").get<double>());
+}
+
+TEST_F(DrillPhases, attributes_the_tail_to_a_crash_before_the_filter) {
+  add_event(1, 1030ms, "service_crashed");
+  EXPECT_EQ(build_merged_report().at("tail_causes"), Json({{"own_crash", 1}}));
+}
+
+TEST_F(DrillPhases, lists_the_closure_of_a_connected_host_with_its_reason) {
+  add_event(0, 0ms, "worm_released");
+  add_event(1, 1500ms, "gate_closed", {{"reason", "no_quorum"}});
+  add_event(1, 1900ms, "gate_opened");
+  EXPECT_EQ(build_merged_report().at("connected_gate_closures"),
+            Json::array({{{"name", "host-1"},
+                          {"site", 0},
+                          {"machine", 0},
+                          {"time_ms", 500},
+                          {"duration_ms", 400},
+                          {"reason", "no_quorum"}}}));
+}
+
+TEST(DrillTaskTimes, counts_only_the_time_between_the_readings_for_a_reaped_process) {
+  const TaskTimesById start{{-1, {"child of tocsin"}},
+                            {1, {"tocsin", 5ms, 1ms}},
+                            {-2, {"child of tocsin"}},
+                            {2, {"child of tocsin", 20ms}}};
+  const TaskTimesById end{
+      {-1, {"child of tocsin", 30ms}}, {1, {"tocsin", 7ms, 4ms}}, {3, {"tocsin", 1ms, 2ms}}};
+  const auto times = subtract_task_times(end, start);
+  EXPECT_EQ(times.at("tocsin").cpu_time, 3ms);
+  EXPECT_EQ(times.at("tocsin").run_queue_time, 5ms);
+  EXPECT_EQ(times.at("child of tocsin").cpu_time, 10ms);
 }
 
 TEST_F(DrillReport, fails_when_a_trigger_passes_a_saved_filter) {

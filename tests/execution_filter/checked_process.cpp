@@ -142,7 +142,7 @@ void CheckedProcess::handle_event(const TaskEvent& event) {
     return;
   }
   const ExecCheck::Outcome outcome = exec_check_.handle_event(event);
-  if (outcome == ExecCheck::Outcome::Refused) resume_task(event.task_id);
+  if (outcome == ExecCheck::Outcome::Consumed) resume_task(event.task_id);
   if (outcome != ExecCheck::Outcome::Unaffected) return;
   const EnforcerResponse response = enforcer_->handle_event(event);
   if (response.hit) hits.push_back(response.hit->action);

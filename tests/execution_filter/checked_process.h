@@ -81,8 +81,10 @@ class CheckedProcess {
   std::unique_ptr<ExecutionFilterEnforcer> enforcer_;
   // No replay explains a call here, so each is decided by its risk.
   std::vector<ExecQuery> queries_;
-  ExecCheck exec_check_{*enforcer_, [this](const ExecQuery& query) { queries_.push_back(query); },
-                        [this](const ExecutionFilterHit& hit) { hits.push_back(hit.action); }};
+  ExecCheck exec_check_{*enforcer_,
+                        [this](const ExecQuery& query) { queries_.push_back(query); },
+                        [this](const ExecutionFilterHit& hit) { hits.push_back(hit.action); },
+                        {}};
   Endpoint endpoint_;
   int process_id_ = 0;
   std::set<int> task_ids_;

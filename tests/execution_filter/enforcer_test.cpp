@@ -46,6 +46,16 @@ Bytes repeat_word(std::int64_t value, std::size_t length) {
   return text;
 }
 
+TEST(Placement, needs_only_a_small_gap_near_the_module) {
+  CheckedProcess process("o2", EnforcementMode::Live);
+  ASSERT_EQ(process.run_command("reserve_addresses", ""), 0);
+  process.set_checks(process.make_overflow_checks("stack", "memcpy"));
+  ASSERT_THAT(process.get_enforcer().get_failures(), IsEmpty());
+  EXPECT_TRUE(process.run_command("stack_memcpy", make_text(100)));
+  EXPECT_EQ(process.run_command("stack_memcpy", make_text(1000)), std::nullopt);
+  EXPECT_THAT(process.hits, ElementsAre(HitAction::EndedProcess));
+}
+
 class OverflowTest
     : public testing::TestWithParam<std::tuple<const char*, const char*, const char*>> {
  protected:

@@ -417,6 +417,18 @@ EXPORTED long fork_and_execute(Request request) {
   return child;
 }
 
+// Reserves the addresses within 2 GiB of this code, as thread arenas do, except one gap of 16 MiB.
+EXPORTED long reserve_addresses(Request /*request*/) {
+  constexpr long kBlockBytes = 1 << 20;
+  const long base = reinterpret_cast<long>(&reserve_addresses) & -kBlockBytes;
+  for (long index = -2048; index < 2048; ++index) {
+    if (index >= 96 && index < 112) continue;
+    mmap(reinterpret_cast<void*>(base + index * kBlockBytes), kBlockBytes, PROT_NONE,
+         MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE, -1, 0);
+  }
+  return 0;
+}
+
 EXPORTED long store_at_null(Request request) {
   decode_shared(nullptr, request);
   return 0;

@@ -41,7 +41,9 @@ void check_program(const std::vector<std::string>& command, std::string_view mod
   const auto run_requests = [&] {
     std::vector<Bytes> replies;
     replies.reserve(requests.size());
-    for (const std::string& request : requests) replies.push_back(service.run_command(request));
+    // With checks in every function, one request takes about a second of CPU time.
+    for (const std::string& request : requests)
+      replies.push_back(service.run_command(request, 5 * kTestTimeout));
     return replies;
   };
   const std::vector<Bytes> expected_replies = run_requests();

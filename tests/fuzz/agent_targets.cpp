@@ -127,7 +127,7 @@ bool run_self_report(ByteView input) {
   static const auto roster = make_sample_roster(make_sample_hosts(4));
   constexpr auto kAnswered = overlay::HostReport::State::Answered;
   const Bytes honest_report = make_self_report(2).SerializeAsString();
-  const Json summary = summarize_fleet(*roster,
+  const Json summary = summarize_fleet(roster->list_hosts(),
                                        {{0, kAnswered, honest_report},
                                         {1, kAnswered, honest_report},
                                         {2, kAnswered, honest_report},

@@ -5,7 +5,6 @@
 #include "guard/framing/framer.h"
 #include "guard/inspection/session_record.h"
 #include "guard/proxy/proxy_protocol.h"
-#include "guard/screening/input_features.h"
 #include "tests/fuzz/fuzz_target.h"
 
 namespace tocsin::fuzz {
@@ -47,7 +46,6 @@ bool run_framing(ByteView input) {
       check_invariant(
           frame.size >= 1 && frame.size <= std::min(max_frame_bytes, pending_bytes.size()),
           "a frame has 1 to max_frame_bytes received bytes");
-      std::ignore = extract_features(record.get_view(), frame.size % 2 == 0, read);
       record.append_frame(ByteView(pending_bytes).substr(0, frame.size),
                           frame.kind != FrameKind::LaterFragment, frame.size % 2 == 0);
       record.enforce_limits({4 * max_frame_bytes, 16});

@@ -132,6 +132,7 @@ name = "b"
 protocol = "udp"
 listen = "127.0.0.1:3"
 backend = "127.0.0.1:4"
+command = ["/toy"]
 [service.replica]
 files = ["/f"]
 seed_data = [{ source = "s", destination = "/d" }]

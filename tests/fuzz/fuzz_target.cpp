@@ -18,8 +18,9 @@ std::vector<Target> list_targets() {
   std::vector<Target> targets;
   for (const auto& group :
        {list_agent_targets(), list_binary_targets(), list_binding_targets(), list_client_targets(),
-        list_execution_filter_targets(), list_file_targets(), list_helper_targets(),
-        list_peer_targets(), list_process_targets(), list_screener_targets()}) {
+        list_enrolment_targets(), list_execution_filter_targets(), list_file_targets(),
+        list_helper_targets(), list_peer_targets(), list_process_targets(),
+        list_screener_targets()}) {
     targets.insert(targets.end(), group.begin(), group.end());
   }
   return targets;

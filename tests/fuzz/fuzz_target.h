@@ -20,6 +20,7 @@ struct Target {
 [[nodiscard]] std::vector<Target> list_binary_targets();
 [[nodiscard]] std::vector<Target> list_binding_targets();
 [[nodiscard]] std::vector<Target> list_client_targets();
+[[nodiscard]] std::vector<Target> list_enrolment_targets();
 [[nodiscard]] std::vector<Target> list_execution_filter_targets();
 [[nodiscard]] std::vector<Target> list_file_targets();
 [[nodiscard]] std::vector<Target> list_helper_targets();

@@ -7,7 +7,7 @@
 #include "overlay/lease/datagrams.h"
 #include "overlay/node.h"
 #include "overlay/protocol/messages.h"
-#include "overlay/wan/datagrams.h"
+#include "overlay/wan/stripe_chunks.h"
 #include "sim/service_model.h"
 #include "tests/fuzz/fuzz_target.h"
 #include "tests/overlay/example_messages.h"
@@ -98,7 +98,8 @@ class NodeHarness : NetworkEnvironment, HostEnvironment {
     node_.set_directives({"directive"}, time_);
     for (const HostIndex peer : {1, 2}) node_.handle_connected(peer, time_);
     require_value(node_.start_fleet_query(
-        {1, 2}, std::chrono::minutes(1), [](const auto& /*reports*/) {}, time_));
+        {1, 2}, ReportDetail::Full, std::chrono::minutes(1), [](const auto& /*reports*/) {},
+        time_));
   }
 
   // The last datagram of each type that the node has sent.
@@ -157,7 +158,9 @@ class NodeHarness : NetworkEnvironment, HostEnvironment {
   void set_lease_deadline(TimePoint /*deadline*/) override {}
   ByteView get_roster_encoding() override { return "roster"; }
   void offer_roster(Bytes /*encoding*/) override {}
-  Bytes get_self_report(std::size_t /*max_bytes*/) override { return "report"; }
+  Bytes get_self_report(std::size_t /*max_bytes*/, ReportDetail /*detail*/) override {
+    return "report";
+  }
 
   const Claim claim_ = sim::make_claim(sim::Build::Vulnerable, 0);
   const Bytes stored_alert_ = encode_alert(sim::make_exploit_alert({}, 0));
@@ -250,6 +253,20 @@ std::vector<Bytes> make_wan_seeds() {
       seeds.push_back(join_parts(parts));
     }
   }
+  StripeManifest manifest{{true, record}, 1, {}, "s"};
+  manifest.offer.record.origin_id = 2;
+  const StripeChunk stripe_chunk = split_alert(alert, manifest).front();
+  const std::uint64_t key = compute_transfer_key(manifest);
+  seeds.push_back(
+      join_parts({"\x03", encode_datagram(manifest), "\x0f", encode_datagram(stripe_chunk),
+                  encode_datagram(StripeAcknowledgement{key, 0, "\x01", "\x01"}),
+                  encode_datagram(StripeNotice{hash}), "\x21"}));
+  UncheckedChunk unchecked{
+      {false, record, 0, 0, compress_alert(alert.substr(0, 99) + Bytes(9000, 'A')).value()}};
+  unchecked.chunk.record.alert_bytes = unchecked.chunk.data.size();
+  seeds.push_back(join_parts(
+      {"\x03", encode_datagram(unchecked), encode_datagram(TestAlert{"test"}),
+       encode_datagram(DescribedDeferral{claim_key, record.alert_id, "TSCA\x09\x01"}), "\x21"}));
   return seeds;
 }
 

@@ -28,8 +28,7 @@ void FakeScreener::handle_request(const screening_wire::Request& request) {
   Session& messages = sessions_[request.session_id()];
   ReplicaRun run{.history_bytes = count_session_bytes(messages),
                  .is_shared = request.session_id() != 0,
-                 .is_fresh = request.replaces_replica()};
-  run.has_changed_guess = request.shifted_guesses() != 0 || request.literal_guesses() != 0;
+                 .is_fresh = request.needs_fresh_replica()};
   for (const screening_wire::Operation& operation : request.operations()) {
     run.has_end_of_input |= operation.has_end_input() && !operation.is_history();
     if (!operation.has_input()) continue;

@@ -17,7 +17,6 @@ struct ReplicaRun {
   bool is_shared = false;
   bool is_fresh = false;
   bool has_end_of_input = false;
-  bool has_changed_guess = false;  // A number is shifted, or left as the client sent it.
   // Does nothing once the screener has been destroyed.
   std::function<void(screening_wire::Result)> send_result;
 

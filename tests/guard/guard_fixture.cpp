@@ -209,13 +209,11 @@ screening_wire::Result make_run_result(screening_wire::Outcome outcome) {
   screening_wire::Result result;
   result.set_outcome(outcome);
   result.set_has_reply(true);
+  result.set_is_attributed(outcome != screening_wire::CLEAN);
   result.set_has_replica_ended(outcome == screening_wire::CRASH ||
                                outcome == screening_wire::TIMEOUT);
   result.set_is_incomplete(result.has_replica_ended());
-  if (outcome == screening_wire::HIT) {
-    result.set_bug_id(Bytes(kTestBugId.as_bytes()));
-    result.set_hit_count(1);
-  }
+  if (outcome == screening_wire::HIT) result.set_bug_id(Bytes(kTestBugId.as_bytes()));
   return result;
 }
 

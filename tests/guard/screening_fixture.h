@@ -4,14 +4,14 @@
 
 namespace tocsin {
 
-inline constexpr ScreeningPolicy kCovered{.is_covered = true, .is_checked = true};
-inline constexpr ScreeningPolicy kUncovered{.is_checked = true};
+inline constexpr ScreeningCoverage kCovered{.is_covered = true, .is_checked = true};
+inline constexpr ScreeningCoverage kUncovered{.is_checked = true};
 
 class ScreeningTest : public GuardFixture {
  protected:
   void SetUp() override { start_guard(); }
 
-  void add_filter(const ScreeningPolicy& policy = kCovered) {
+  void add_filter(const ScreeningCoverage& policy = kCovered) {
     add_exact_filter({"alert"});
     guard_->set_screening_policy(settings_.name, policy);
     get_status();

@@ -172,13 +172,11 @@ TEST_F(ScreeningProofTest, serves_input_that_hits_on_a_reopened_connection) {
   connection.exchange_messages("body");
 }
 
-TEST_F(ScreeningProofTest, blocks_a_hit_after_a_short_handle_that_the_exploit_does_not_need) {
+TEST_F(ScreeningProofTest, blocks_a_hit_that_a_guess_hides_in_the_shared_replica) {
   replica_model_ = [](const ReplicaRun& run) {
-    screening_wire::Result result = run_marker_replica(run);
-    if (run.completes_text("TRIGGER")) {
-      result.set_applied_guesses(binding::kNumberGuesses & -binding::kNumberGuesses);
-      result.set_is_reopened(run.has_changed_guess);
-    }
+    screening_wire::Result result =
+        run.is_shared ? make_run_result(screening_wire::CLEAN) : run_marker_replica(run);
+    result.set_has_guesses(run.is_shared);
     return result;
   };
   add_filter();
@@ -188,64 +186,22 @@ TEST_F(ScreeningProofTest, blocks_a_hit_after_a_short_handle_that_the_exploit_do
   EXPECT_EQ(get_status().counters.blocked_count, 1);
 }
 
-TEST_F(ScreeningProofTest, limits_the_literal_runs_of_a_clean_long_session) {
+TEST_F(ScreeningProofTest, limits_the_literal_runs_of_a_long_session) {
   constexpr int kRequestCount = 300;
-  const auto literal_run_count = std::make_shared<std::atomic<int>>(0);
-  replica_model_ = [literal_run_count](const ReplicaRun& run) {
+  int literal_run_count = 0;
+  replica_model_ = [&](const ReplicaRun& run) {
     screening_wire::Result result = run_marker_replica(run);
-    result.set_applied_guesses(run.has_changed_guess ? 0 : 1);
-    if (run.has_changed_guess) ++*literal_run_count;
+    result.set_has_guesses(run.is_shared);
+    literal_run_count += run.is_shared ? 0 : 1;
     return result;
   };
+  settings_.skip_screening = ScreeningSkip::Never;
+  require_value(configure_guard({settings_}));
   add_filter();
   TestConnection connection = open_connection();
   for (int count = 0; count < kRequestCount; ++count) connection.exchange_messages("USE 123");
-  EXPECT_GT(*literal_run_count, 32);
-  EXPECT_LT(*literal_run_count, kRequestCount / 2);
-}
-
-TEST_F(ScreeningProofTest, stops_guessing_in_a_session_that_a_guess_has_closed_while_covered) {
-  const auto is_literal = std::make_shared<std::atomic<bool>>(false);
-  replica_model_ = [is_literal](const ReplicaRun& run) {
-    screening_wire::Result result = run_marker_replica(run);
-    result.set_is_reopened(run.completes_text("CLOSE"));
-    result.set_has_closed_after_guess(result.is_reopened());
-    if (run.is_shared) *is_literal = run.has_changed_guess;
-    return result;
-  };
-  add_filter();
-  TestConnection connection = open_connection();
-  connection.exchange_messages("CLOSE 123");
-  EXPECT_FALSE(*is_literal);
-  connection.exchange_messages("USE 123");
-  EXPECT_TRUE(*is_literal);
-  open_connection().exchange_messages("USE 123");
-  EXPECT_FALSE(*is_literal);
-  guard_->set_screening_policy(settings_.name, kUncovered);
-  get_status();
-  connection.exchange_messages("USE 123");
-  EXPECT_FALSE(*is_literal);
-}
-
-TEST_F(ScreeningProofTest, guesses_again_in_a_session_that_keeps_closing_without_guesses) {
-  const auto is_literal = std::make_shared<std::atomic<bool>>(false);
-  replica_model_ = [is_literal](const ReplicaRun& run) {
-    screening_wire::Result result = run_marker_replica(run);
-    result.set_is_reopened(run.completes_text("CLOSE") || run.has_changed_guess);
-    result.set_has_closed_after_guess(run.completes_text("CLOSE"));
-    result.set_has_closed_without_guess(run.has_changed_guess);
-    if (run.is_shared) *is_literal = run.has_changed_guess;
-    return result;
-  };
-  add_filter();
-  TestConnection connection = open_connection();
-  connection.exchange_messages("CLOSE 123");
-  for (int count = 0; count < 8; ++count) {
-    connection.exchange_messages("USE 123");
-    EXPECT_TRUE(*is_literal);
-  }
-  connection.exchange_messages("USE 123");
-  EXPECT_FALSE(*is_literal);
+  EXPECT_GT(literal_run_count, 32);
+  EXPECT_LT(literal_run_count, kRequestCount / 2);
 }
 
 TEST_F(ScreeningProofTest, holds_a_partial_request_that_would_hit_until_its_rest_arrives) {
@@ -396,26 +352,14 @@ TEST_F(ScreeningProofTest, keeps_a_backlog_of_half_closed_clients_and_warns_of_i
     ASSERT_EQ(connection.service.receive_until_end(), "input");
 }
 
-TEST_F(ScreeningProofTest, sheds_no_untried_input_of_an_address_with_a_benign_session) {
-  add_filter();
-  open_connection().exchange_messages();
-  run_until([&] { return get_status().open_session_count == 0; });
-  std::vector<TestConnection> connections;
-  while (connections.size() < ScreeningPipeline::kMaxProbableExploitCount + 50)
-    connections.push_back(open_connection());
-  for (int index = 0; index < 20; ++index) ASSERT_EQ(deliver_input("TRIGGER"), "");
-  are_isolated_replicas_stalled_ = true;
-  for (TestConnection& connection : connections) connection.client.send_bytes("TRIGGER");
-  run_until([&] { return !get_status().screening_warnings.empty(); });
-  EXPECT_EQ(get_status().counters.shed_count, 0);
-}
-
 TEST_F(ScreeningProofTest, warns_of_shed_input_and_names_the_cause) {
   replica_model_ = [](const ReplicaRun&) { return make_run_result(screening_wire::TIMEOUT); };
+  settings_.hold_timeout = std::chrono::seconds(2);
+  require_value(configure_guard({settings_}));
   add_filter(kUncovered);
   EXPECT_EQ(deliver_input("slow"), "<reset>");
   EXPECT_THAT(get_status().screening_warnings,
-              Contains(HasSubstr("input_count=1: no replica could finish")));
+              Contains(HasSubstr("input_count=1: they waited for hold_timeout")));
 }
 
 TEST_F(ScreeningProofTest, screens_a_backlog_that_the_gate_has_released) {
@@ -427,8 +371,8 @@ TEST_F(ScreeningProofTest, screens_a_backlog_that_the_gate_has_released) {
   while (clients.size() < 100) clients.emplace_back(connect_client()).send_bytes("TRIGGER");
   run_until([&] { return get_status().waiting_session_count == clients.size(); });
   open_gate();
-  // An overload would have begun to skip after SkipPolicy::kMinUntestedWait.
-  const TimePoint end_time = get_current_time() + 3 * SkipPolicy::kMinUntestedWait;
+  // Other input would have exceeded the budget long before this time.
+  const TimePoint end_time = get_current_time() + std::chrono::seconds(3);
   run_until([&] {
     if (!shared_runs_.empty()) take_shared_run().send_result(make_run_result(screening_wire::LOST));
     return get_current_time() > end_time;

@@ -65,20 +65,26 @@ TEST_F(ScreeningTest, blocks_an_exploit_that_spans_two_connections_of_one_client
   EXPECT_EQ(deliver_input("fire", "127.0.0.2"), "fire");
 }
 
-TEST_F(ScreeningTest, passes_a_timeout_only_if_covered_and_not_from_a_proven_attacker) {
+TEST_F(ScreeningTest, passes_a_timeout_only_if_covered_and_for_an_attacker_until_a_live_hit) {
   replica_model_ = [](const ReplicaRun& run) {
     return run.completes_text("slow") ? make_run_result(screening_wire::TIMEOUT)
                                       : run_marker_replica(run);
   };
   add_filter(kUncovered);
-  EXPECT_EQ(deliver_input("slow"), "<reset>");
+  TestConnection connection = open_connection();
+  EXPECT_TRUE(is_withheld(connection, "slow"));
   add_filter(kCovered);
-  EXPECT_EQ(deliver_input("slow"), "slow");
+  EXPECT_EQ(connection.service.receive_bytes(4), "slow");
   EXPECT_EQ(deliver_input("TRIGGER"), "");
-  EXPECT_EQ(deliver_input("slow"), "<reset>");
+  EXPECT_EQ(deliver_input("slow"), "slow");
+  add_filter({.is_covered = true, .is_checked = true, .has_live_hit = true});
+  TestConnection attacker = open_connection();
+  EXPECT_TRUE(is_withheld(attacker, "slow"));
+  replica_model_ = run_marker_replica;
+  EXPECT_EQ(attacker.service.receive_bytes(4), "slow");
   const GuardCounters counters = get_status().counters;
-  EXPECT_EQ(counters.shed_count, 2);
-  EXPECT_EQ(counters.unscreened_frame_count, 1);
+  EXPECT_EQ(counters.shed_count, 0);
+  EXPECT_EQ(counters.unscreened_frame_count, 2);
   EXPECT_EQ(counters.blocked_count, 1);
 }
 
@@ -92,11 +98,12 @@ screening_wire::Result make_discarded_result() {
 TEST_F(ScreeningTest, treats_input_that_every_replica_discards_as_unscreened) {
   replica_model_ = [](const ReplicaRun&) { return make_discarded_result(); };
   add_filter(kUncovered);
-  EXPECT_EQ(deliver_input("unread"), "<reset>");
+  TestConnection connection = open_connection();
+  EXPECT_TRUE(is_withheld(connection, "unread"));
   add_filter(kCovered);
-  EXPECT_EQ(deliver_input("unread"), "unread");
+  EXPECT_EQ(connection.service.receive_bytes(6), "unread");
   const GuardCounters counters = get_status().counters;
-  EXPECT_EQ(counters.shed_count, 1);
+  EXPECT_EQ(counters.shed_count, 0);
   EXPECT_EQ(counters.unscreened_frame_count, 1);
   EXPECT_EQ(counters.blocked_count, 0);
 }
@@ -112,28 +119,28 @@ TEST_F(ScreeningTest, repeats_each_run_whose_input_was_discarded) {
   EXPECT_EQ(get_status().counters.blocked_count, 1);
 }
 
-TEST_F(ScreeningTest, sheds_a_hit_whose_input_fresh_replicas_discard) {
+TEST_F(ScreeningTest, holds_a_hit_whose_input_fresh_replicas_discard) {
   replica_model_ = [](const ReplicaRun& run) {
     return run.is_fresh ? make_discarded_result() : run_marker_replica(run);
   };
   add_filter();
-  EXPECT_EQ(deliver_input("TRIGGER"), "<reset>");
-  EXPECT_EQ(get_status().counters.shed_count, 1);
+  TestConnection connection = open_connection();
+  EXPECT_TRUE(is_withheld(connection, "TRIGGER"));
 }
 
-TEST_F(ScreeningTest, blocks_only_after_a_hit_in_a_fresh_replica_and_spares_the_shared_one) {
+TEST_F(ScreeningTest, blocks_only_after_a_hit_in_a_fresh_replica_and_needs_no_other_run) {
   std::size_t fresh_run_count = 0;
-  std::size_t shared_run_count = 0;
+  std::size_t run_count = 0;
   replica_model_ = [&](const ReplicaRun& run) {
     fresh_run_count += run.is_fresh ? 1 : 0;
-    shared_run_count += run.is_shared ? 1 : 0;
+    ++run_count;
     return run_marker_replica(run);
   };
   add_filter();
   for (int index = 0; index < 220; ++index)
     ASSERT_EQ(deliver_input("TRIGGER " + std::to_string(index)), "");
   EXPECT_EQ(get_status().counters.blocked_count, fresh_run_count);
-  EXPECT_LE(shared_run_count, 3);
+  EXPECT_EQ(run_count, 2 * fresh_run_count);
 }
 
 TEST_F(ScreeningTest, serves_benign_input_after_a_flood_has_corrupted_every_reused_replica) {
@@ -151,23 +158,55 @@ TEST_F(ScreeningTest, serves_benign_input_after_a_flood_has_corrupted_every_reus
   }
 }
 
-TEST_F(ScreeningTest, serves_a_hostile_address_and_sheds_its_variants_when_they_exceed_capacity) {
+TEST_F(ScreeningTest, serves_an_attacking_address_while_its_variants_await_their_proof) {
   add_filter();
   TestConnection benign = open_connection();
   std::vector<TestConnection> variants;
-  while (variants.size() < ScreeningPipeline::kMaxProbableExploitCount + 50)
-    variants.push_back(open_connection());
-  for (int index = 0; index < 20; ++index) {
-    benign.exchange_messages();
-    ASSERT_EQ(deliver_input("TRIGGER"), "");
-  }
+  while (variants.size() < 300) variants.push_back(open_connection());
+  ASSERT_EQ(deliver_input("TRIGGER"), "");
   are_isolated_replicas_stalled_ = true;
   for (TestConnection& variant : variants) variant.client.send_bytes("TRIGGER");
-  run_until([&] { return get_status().counters.shed_count > 0; });
+  run_until([&] { return !get_status().screening_warnings.empty(); });
   benign.exchange_messages();
   const GuardCounters counters = get_status().counters;
-  EXPECT_EQ(counters.blocked_count, 20);
-  EXPECT_EQ(counters.frame_count, 21);
+  EXPECT_EQ(counters.blocked_count, 1);
+  EXPECT_EQ(counters.shed_count, 0);
+  EXPECT_EQ(counters.frame_count, 1);
+}
+
+TEST_F(ScreeningTest, passes_a_backlog_unscreened_except_for_an_attacker) {
+  add_filter();
+  TestConnection attacker = open_connection("127.0.66.1");
+  ASSERT_EQ(deliver_input("TRIGGER", "127.0.66.1"), "");
+  TestConnection known = open_connection();
+  for (std::size_t count = 0; count < AddressTable::kMinKnownInputCount; ++count)
+    known.exchange_messages();
+  is_screening_automatic_ = false;
+  are_isolated_replicas_stalled_ = true;
+  attacker.client.send_bytes("input");
+  std::vector<TestConnection> connections;
+  while (connections.size() < 32)
+    connections.emplace_back(open_connection()).client.send_bytes("input");
+  for (TestConnection& connection : connections)
+    ASSERT_EQ(connection.service.receive_bytes(5), "input");
+  EXPECT_EQ(get_status().counters.unscreened_frame_count, connections.size());
+  EXPECT_FALSE(attacker.service.has_input());
+}
+
+TEST_F(ScreeningTest, delays_the_connections_of_an_attacker_whose_variants_occupy_the_service) {
+  add_filter();
+  TestConnection benign = open_connection();
+  benign.exchange_messages();
+  ASSERT_EQ(deliver_input("TRIGGER", "127.0.66.1"), "");
+  are_isolated_replicas_stalled_ = true;
+  std::vector<TestSocket> variants;
+  run_until([&] {
+    benign.exchange_messages();
+    if (variants.size() < 200)
+      variants.emplace_back(connect_client("127.0.66.1")).send_bytes("TRIGGER");
+    return variants.size() == 200 && !get_status().screening_warnings.empty();
+  });
+  EXPECT_LT(get_status().open_session_count, 100);
 }
 
 TEST_F(ScreeningTest, has_the_agent_classify_all_input_while_a_bug_has_no_check) {

@@ -64,6 +64,25 @@ TEST_F(SessionSources, finds_the_first_and_the_latest_tokens_of_a_long_session) 
   }
 }
 
+TEST_F(SessionSources, indexes_late_replies_only_when_sources_are_sought) {
+  const auto session = open_session();
+  for (int index = 0; index < 100; ++index) add_exchange(session, "PING", "PONG");
+  add_exchange(session, "LOGIN", "sid=4f1c9a77e2");
+  add_exchange(session, "USE 4f1c9a77e2", "OK");
+  EXPECT_THAT(run_session("USE 4f1c9a77e2", "", "192.0.2.2").messages, testing::SizeIs(1));
+  EXPECT_THAT(session->token_keys, testing::IsEmpty());
+  EXPECT_THAT(run_session("USE 4f1c9a77e2", "").messages, testing::Contains("LOGIN"));
+}
+
+TEST_F(SessionSources, late_login_of_a_closed_session_is_a_source) {
+  const auto session = open_session();
+  for (int index = 0; index < 40; ++index) add_exchange(session, "PING", "PONG");
+  add_exchange(session, "LOGIN", "sid=4f1c9a77e2");
+  log_.close_session(session);
+  EXPECT_THAT(session->token_keys, testing::SizeIs(1));
+  EXPECT_THAT(run_session("USE 4f1c9a77e2", "").messages, testing::Contains("LOGIN"));
+}
+
 TEST_F(SessionSources, chance_matches_of_binary_keys_do_not_displace_the_login) {
   const Bytes terminator(1, '\0');
   for (const char* reply : {"door", "left", "open"}) run_session("GET", reply + terminator);

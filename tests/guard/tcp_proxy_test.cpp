@@ -1,6 +1,7 @@
 #include <random>
 
 #include "platform/child_process.h"
+#include "platform/socket_option.h"
 #include "tests/guard/guard_fixture.h"
 
 namespace tocsin {
@@ -108,17 +109,20 @@ TEST_F(TcpProxyTest, forwards_input_after_the_service_half_closes) {
   EXPECT_EQ(connection.service.receive_until_end(), "late");
 }
 
-TEST_F(TcpProxyTest, closes_half_closed_connections_after_the_timeout) {
+TEST_F(TcpProxyTest, closes_only_a_connection_that_the_service_has_ended_after_the_timeout) {
   settings_.half_close_timeout = 50ms;
   start_guard();
   TestConnection closed_by_client = open_connection();
   TestConnection closed_by_service = open_connection();
   TestConnection idle = open_connection();
   closed_by_client.client.end_output();
+  EXPECT_EQ(closed_by_client.service.receive_until_end(), "");
   closed_by_service.exchange_messages();
   closed_by_service.service.close();
-  run_until([&] { return get_status().open_session_count == 1; });
-  EXPECT_EQ(closed_by_client.client.receive_until_end(), "<reset>");
+  run_until([&] { return get_status().open_session_count <= 2; });
+  closed_by_client.service.send_bytes("late");
+  closed_by_client.service.close();
+  EXPECT_EQ(closed_by_client.client.receive_until_end(), "late");
   idle.exchange_messages();
 }
 
@@ -216,6 +220,31 @@ TEST_F(TcpProxyTest, reads_past_an_urgent_mark) {
   client.end_output();
   open_gate();
   EXPECT_EQ(service.receive_until_end(), "beforeafter");
+}
+
+TEST_F(TcpProxyTest, passes_urgent_data_at_its_position_in_both_directions) {
+  settings_.framing = Framing::Line;
+  start_guard();
+  auto [client, service] = open_connection();
+  for (const auto& [sender, receiver] : {std::pair(&client, &service), {&service, &client}}) {
+    ASSERT_TRUE(set_option(receiver->get_descriptor(), SOL_SOCKET, SO_OOBINLINE));
+    sender->send_bytes("before");
+    ASSERT_EQ(send(sender->get_descriptor(), "!", 1, MSG_OOB), 1);
+    sender->send_bytes("after");
+    EXPECT_EQ(receiver->receive_bytes(12), "before!after");
+  }
+}
+
+TEST_F(TcpProxyTest, resets_a_connection_whose_urgent_data_would_bypass_screening) {
+  settings_.skip_screening = ScreeningSkip::Never;
+  start_guard();
+  add_exact_filter({"TRIGGER"});
+  TestConnection connection = open_connection();
+  connection.exchange_messages();
+  ASSERT_TRUE(set_option(connection.service.get_descriptor(), SOL_SOCKET, SO_OOBINLINE));
+  ASSERT_EQ(send(connection.client.get_descriptor(), "!", 1, MSG_OOB), 1);
+  EXPECT_EQ(connection.service.receive_until_end(), "<reset>");
+  EXPECT_EQ(connection.client.receive_until_end(), "<reset>");
 }
 
 TEST_F(TcpProxyTest, holds_an_incomplete_frame_until_the_timeout) {

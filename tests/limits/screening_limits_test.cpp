@@ -3,8 +3,8 @@
 #include "binding/script_binder.h"
 #include "binding/token_keys.h"
 #include "binding/translator.h"
-#include "guard/screening/client_history.h"
-#include "guard/screening/risk_model.h"
+#include "common/digest.h"
+#include "screening/policy/address_table.h"
 #include "tests/limits/resource_cap.h"
 
 namespace tocsin {
@@ -24,25 +24,12 @@ Bytes make_token_line(std::size_t first_index, std::size_t token_count) {
 
 TEST(ScreeningLimitTest, bounds_the_history_of_655360_clients_in_distinct_subnets) {
   const ResourceCap cap(48);
-  ClientHistory history;
-  for (std::uint32_t index = 0; index < 10 * ClientHistory::kMaxClientCount; ++index) {
+  AddressTable addresses;
+  for (std::uint32_t index = 0; index < 10 * AddressTable::kMaxAddressCount; ++index) {
     const asio::ip::address_v4 attacker(index << 8);
-    history.record_pass(asio::ip::address_v4(attacker.to_uint() + 1), {});
-    history.mark_attacker(attacker, {});
-    history.mark_attacking_subnet(attacker, {});
-    ASSERT_EQ(history.classify_client(attacker, {}), ClientClass::Attacker);
-  }
-}
-
-TEST(ScreeningLimitTest, bounds_the_risk_model_after_5120_inputs_of_640_kib) {
-  const ResourceCap cap(8);
-  RiskModel model;
-  const Bytes text = make_token_line(0, 45'000);
-  for (std::size_t index = 0; index < 5120; ++index) {
-    const InputFeatures features =
-        extract_features({}, true, ByteView(text).substr(17 * index, 640 << 10));
-    index % 2 == 0 ? model.add_benign_input(features) : model.add_exploit(features);
-    ASSERT_TRUE(std::isfinite(model.estimate_risk(features)));
+    addresses.record_input(asio::ip::address_v4(attacker.to_uint() + 1), {});
+    addresses.record_exploit(attacker, {});
+    ASSERT_EQ(addresses.classify_address(attacker, {}), AddressClass::Attacker);
   }
 }
 

@@ -21,7 +21,9 @@ inline std::vector<Message> list_example_messages() {
           CohortRequest{1},
           CohortReply{1, 2},
           RosterRequest{0},
-          RosterChunk{2, 10, 14, "data"}};
+          RosterChunk{2, 10, 14, "data"},
+          UncheckedAlert{make_record()},
+          TestAlert{"test"}};
 }
 
 }  // namespace tocsin::overlay

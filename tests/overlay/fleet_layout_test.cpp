@@ -40,6 +40,33 @@ TEST(FleetLayout, third_of_the_hosts_has_no_quorum_when_rounding_favours_its_sit
   EXPECT_GT(committee.quorum, count);
 }
 
+TEST(FleetLayout, sites_of_similar_size_get_their_share_of_witnesses_among_hundreds) {
+  // The largest remainders would give all witnesses to the first 150 sites, a third of the hosts.
+  std::vector<std::size_t> site_sizes(150, 30);
+  site_sizes.resize(600, 20);
+  const std::vector<Member> members = make_members(site_sizes);
+  const FleetLayout layout(members);
+  const Committee& committee = layout.get_committee(0);
+  const std::size_t count = std::ranges::count_if(
+      committee.witnesses, [&](HostIndex host) { return members[host].site_index < 150; });
+  EXPECT_EQ(committee.witnesses.size(), kMaxWitnessCount);
+  EXPECT_GT(count, 28);
+  EXPECT_LT(count, committee.quorum);
+}
+
+TEST(FleetLayout, small_cells_without_witnesses_carry_once_each_stripe_can_have_eight) {
+  EXPECT_FALSE(FleetLayout(make_members(std::vector<std::size_t>(255, 4))).has_carriers());
+  std::vector<std::size_t> site_sizes(600, 10);
+  site_sizes[0] = 700;
+  const FleetLayout layout(make_members(site_sizes));
+  EXPECT_EQ(layout.get_carried_cells().size(), 599);
+  for (CellIndex cell = 0; cell < layout.get_cell_count(); ++cell) {
+    EXPECT_EQ(layout.is_carried(cell), cell > 0);
+    EXPECT_EQ(layout.get_stripe(cell).has_value(),
+              layout.get_committee(0).witness_counts[cell] == 0);
+  }
+}
+
 TEST(FleetLayout, adding_a_hundredth_of_the_hosts_replaces_few_witnesses) {
   std::set<HostId> witness_ids;
   for (const std::size_t site_size : {700, 707}) {

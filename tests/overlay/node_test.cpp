@@ -392,6 +392,19 @@ TEST_F(NodeTest, after_a_forgery_streams_wait_and_alerts_with_two_senders_do_not
   EXPECT_THAT(checked_variants_, ElementsAre(1, 5, 4));
 }
 
+TEST_F(NodeTest, isolated_forgery_delays_an_alert_with_one_sender_by_one_check) {
+  advance_time(100ms);
+  for (const HostIndex peer : {1, 2}) {
+    advance_time(2s);
+    ASSERT_TRUE(push_record(peer, make_record(peer)));
+    advance_time(20ms);
+    finish_check(Verdict::Refuted);
+  }
+  ASSERT_TRUE(push_record(3, make_record(3)));
+  advance_time(30ms);
+  EXPECT_THAT(checked_variants_, ElementsAre(1, 2, 3));
+}
+
 TEST_F(NodeTest, catch_up_keeps_the_budget_for_single_alerts_of_unchosen_peers) {
   ASSERT_TRUE(push_record(1, make_record(1)));
   finish_check(Verdict::Refuted);
@@ -590,6 +603,21 @@ TEST_F(NodeTest, late_service_catches_up_while_the_other_serves) {
   node_->handle_filter_enforced(claim_, time_);
   EXPECT_THAT(closed_services_, ElementsAre());
   EXPECT_EQ(get_status().counters.lease_lapse_count, 0);
+}
+
+TEST_F(NodeTest, extended_build_stays_open_and_does_not_open_a_closed_service) {
+  const ServiceBuild other{"other", {}};
+  const ServiceBuild build = sim::make_service_build(Build::Vulnerable);
+  const ServiceBuild earlier_build{build.service, {}};
+  advance_time(100ms);
+  node_->set_services({other, earlier_build}, time_);
+  advance_time(1s);
+  node_->set_services({other, build}, time_, build.service);
+  EXPECT_THAT(closed_services_, ElementsAre());
+  node_->set_services({other, earlier_build}, time_);
+  EXPECT_THAT(closed_services_, ElementsAre(build.service));
+  node_->set_services({other, build}, time_, build.service);
+  EXPECT_THAT(closed_services_, ElementsAre(build.service));
 }
 
 TEST_F(NodeTest, unenforced_proof_closes_only_its_own_service) {

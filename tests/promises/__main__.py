@@ -57,6 +57,11 @@ FORMS["services-long"] = dataclasses.replace(
     toy_count=6,
     variants_per_second=10,
 )
+# A rolling upgrade on the proxy path. Each host misses an alert during its own restart. The last
+# round cuts off a site of the upgraded fleet.
+FORMS["upgrade"] = Options(
+    host_count=12, site_count=3, round_count=6, faults_per_round=0, upgrades_per_round=2
+)
 MACHINE_COMMANDS = {
     "machine": "run this machine's part of the long form; SETS THE SYSTEM CLOCK",
     "save": "save filters continuously until this machine loses power",

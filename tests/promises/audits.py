@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import json
 import os
 import socket
 import struct
@@ -87,6 +88,21 @@ async def audit_filters(host: RecordedHost) -> None:
             return  # Each further one would cost CRASH_TIMEOUT_SECONDS.
 
 
+async def audit_fleet_status(host: RecordedHost) -> None:
+    """Try to declare the host's vulnerable build as patched, and record each host's states."""
+    status = await asyncio.to_thread(host.get_status)
+    for service in (item for item in status.get("services", []) if item["name"] == FREIGHT_SERVICE):
+        arguments = [FREIGHT_SERVICE, "--build", service["build_id"]]
+        exit_status, _ = await host.run_command("service", "declare-patched", *arguments)
+        host.recorder.write_entry("declaration", host=host.index, exit_status=exit_status)
+    arguments = ["--service", FREIGHT_SERVICE, "--json"]
+    exit_status, output = await host.run_command("fleet", "status", *arguments)
+    host.recorder.write_entry("fleet_query", host=host.index, exit_status=exit_status)
+    for item in json.loads(output)["hosts"] if exit_status == 0 else []:
+        index = int(item["host"].removeprefix("host-"))
+        host.recorder.write_entry("fleet_status", host=index, states=item["states"])
+
+
 async def audit_protection(host: RecordedHost) -> None:
     plan = host.plan
     generator = plan.create_generator(f"audit {host.index}")
@@ -115,7 +131,12 @@ def create_resources(host: RecordedHost, service: str) -> Iterator[dict[str, byt
     assert host.process is not None
     data_path = host.directory / "service-data"
     data_path.touch()
-    (live_service,) = (item for item in host.get_status()["services"] if item["name"] == service)
+    services = {item["name"]: item for item in host.get_status()["services"]}
+    live_service = services.pop(service)
+    # A replica of an attached service listens on the live port's number in its own network
+    # namespace. It would connect to itself, so the port of another attached service is used.
+    is_attached = live_service["data_path"] == "kernel"
+    backend = (next(iter(services.values())) if is_attached else live_service)["backend"]
     with socket.create_server(("127.0.0.1", 0)) as listener:
         conditions = {
             "control": "F/dev/null",
@@ -123,7 +144,7 @@ def create_resources(host: RecordedHost, service: str) -> Iterator[dict[str, byt
             "store": f"F{host.data_directory / 'store.db'}",
             "agent_process": f"P{host.process.pid}",
             "service_process": f"P{live_service['pid']}",
-            "service_port": f"N{live_service['backend'].rpartition(':')[2]}",
+            "service_port": f"N{backend.rpartition(':')[2]}",
             "service_data": f"F{data_path}",
             "network": f"N{listener.getsockname()[1]}",
         }

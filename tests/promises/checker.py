@@ -22,9 +22,12 @@ from tests.promises.history import (
 from tests.promises.plan import (
     CONNECTED_KINDS,
     FREIGHT_SERVICE,
+    KILL_KINDS,
     MINORITY_SERVICE,
+    PREVIOUS_VERSION,
     RESTART_KINDS,
     TOY_SERVICES,
+    UPGRADE,
 )
 from tests.promises.record import Entry
 
@@ -93,6 +96,11 @@ def check_flooding(history: History) -> Iterator[Check]:
 
 def check_durability(history: History) -> Iterator[Check]:
     for listing in history["reloaded_filters"]:
+        # On saturated cores the host's next fault can overtake this audit. That is no lost filter.
+        is_answered = not listing.get("exit_status")
+        yield Check("a host lists its filters after power loss", is_answered, listing)
+        if not is_answered:
+            continue
         reloaded_bugs = list_filter_bugs(listing)
         for report in history.list_reports(listing["host"], "filter_saved"):
             bug = report["bug"]
@@ -210,6 +218,12 @@ def is_interrupted(history: History, session: Entry, crashing_triggers: list[Ent
         open_time = min((time for time in open_times if time > fault["active_time"]), default=0)
         if session["error"] == "ConnectionRefusedError" and session["start_time"] < open_time:
             return True
+        # An attached command keeps its own listener until it has stopped, and then resets clients.
+        start_times = (report["time"] for report in history.list_reports(host, "agent_started"))
+        start_time = min((time for time in start_times if time > fault["active_time"]), default=0)
+        is_stopping = fault["active_time"] < session["start_time"] < start_time
+        if history.uses_kernel_path and is_stopping and session["error"] != "TimeoutError":
+            return True
     return overlaps_crash(session, crashing_triggers)
 
 
@@ -312,8 +326,26 @@ def check_serving_status(history: History) -> Iterator[Check]:
                 yield Check(rule, claims["serving"], interval)
 
 
+def check_fleet_status(history: History) -> Iterator[Check]:
+    for entry in history["declaration"]:
+        is_refused = entry["exit_status"] != 0
+        yield Check("a vulnerable build cannot be declared patched", is_refused, entry)
+    for entry in history["fleet_query"]:
+        yield Check("the fleet's status can be queried", entry["exit_status"] == 0, entry)
+    for entry in history["fleet_status"]:
+        role, states = history.roles[entry["host"]], set(entry["states"])
+        if role == "vulnerable":
+            is_true = not states & {"patched", "not_reproduced", "no_filter", "no_service"}
+            yield Check("a host with filters is not shown as unaffected", is_true, entry, states)
+        elif role == "patched":
+            is_true = not states & {"protected", "patched", "reached"}
+            rule = "an undeclared fixed build is not shown as protected, patched or reached"
+            yield Check(rule, is_true, entry, states)
+
+
 def check_status(history: History) -> Iterator[Check]:
     yield from check_serving_status(history)
+    yield from check_fleet_status(history)
     triggers = history.group_by_service("trigger")
     variants = history.group_by_service("toy_variant")
     for entry in history["end"]:
@@ -331,6 +363,12 @@ def check_status(history: History) -> Iterator[Check]:
     for entry in history["unprotected"]:
         is_shown = entry["has_restarted"] and any("service=" in text for text in entry["warnings"])
         yield Check(f"status warns after {entry['case']}", is_shown, entry, entry)
+
+
+def check_transparency(history: History) -> Iterator[Check]:
+    for entry in history["observation"]:
+        is_same = entry["data_path"] == "kernel" and entry["attached"] == entry["bare"]
+        yield Check(f"attaching does not change case={entry['case']}", is_same, entry, entry)
 
 
 def check_replica_state(history: History) -> Iterator[Check]:
@@ -371,7 +409,7 @@ def has_fault_evidence(fault: Entry) -> bool:
     kind = fault["kind"]
     conditions = [fault["active_time"] < fault["heal_time"]]
     if kind in RESTART_KINDS:
-        conditions.append(fault["exit_status"] == -signal.SIGKILL)
+        conditions.append(fault["exit_status"] == (-signal.SIGKILL if kind in KILL_KINDS else 0))
     if kind.endswith("_disk"):
         conditions.append(fault["old_digest"] != fault["new_digest"])
     if kind.endswith("partition") or kind == "power_loss":
@@ -384,8 +422,24 @@ def has_fault_evidence(fault: Entry) -> bool:
     return all(conditions)
 
 
+def check_versions_and_data_paths(history: History) -> Iterator[Check]:
+    for fault in history["fault"]:
+        if fault["kind"] == UPGRADE:
+            reports = history.list_reports(fault["host"], "agent_started")
+            are_old = [report["version"] == PREVIOUS_VERSION for report in reports]
+            is_upgraded = are_old[:1] == [True] and not are_old[-1]
+            yield Check("an upgrade changes the version", is_upgraded, fault)
+    expected_path = "kernel" if history.uses_kernel_path else "proxy"
+    for entry in history["end"]:
+        for service in entry["status"].get("services", []):
+            if service["name"] not in TOY_SERVICES:  # Those with TLS stay behind the proxy.
+                is_expected = service["data_path"] == expected_path
+                yield Check(f"data_path={expected_path}", is_expected, entry)
+
+
 def check_evidence(history: History) -> Iterator[Check]:
     """A run proves nothing unless its faults and outbreaks happened."""
+    yield from check_versions_and_data_paths(history)
     for fault in history["fault"]:
         yield Check(f"fault={fault['kind']}", has_fault_evidence(fault), fault, fault)
     for entry in history["overload"]:
@@ -423,6 +477,7 @@ def check_evidence(history: History) -> Iterator[Check]:
         if "hostile" in history.roles:
             statuses = [entry["status"] for entry in history["end"] if entry["status"]]
             is_penalized = any(status["overlay"]["penalty_count"] for status in statuses)
+            is_penalized |= any(fault.get("penalty_count") for fault in history["fault"])
             yield Check("hostile peers misbehaved", is_penalized, start)
 
 
@@ -436,6 +491,7 @@ CHECKS: dict[str, Callable[[History], Iterator[Check]]] = {
     "P7": check_confinement,
     "P8": check_availability,
     "P9": check_status,
+    "P10": check_transparency,
     "clones": check_clones,
     "replica_state": check_replica_state,
     "evidence": check_evidence,
@@ -511,6 +567,8 @@ def compute_figures(history: History) -> Entry:
 def check_record(entries: list[Entry]) -> Entry:
     history = History(entries)
     names = POWER_LOSS_CHECKS if history["heartbeat"] else tuple(CHECKS)
+    if not history.uses_kernel_path:  # P10 concerns attached services.
+        names = tuple(name for name in names if name != "P10")
     results = {name: summarize_checks(list(CHECKS[name](history))) for name in names}
     is_passed = all(result["passed"] for result in results.values())
     return {"passed": is_passed, **results, "figures": compute_figures(history)}

@@ -14,11 +14,12 @@ import subprocess
 from collections.abc import AsyncIterator, Sequence
 from pathlib import Path
 
+from harness.cluster import TOCSIN
 from tests.promises import witness
 from tests.promises.clients import run_session, send_benign_session, send_variant
 from tests.promises.fleet import WALL_CLOCK_LIBRARY, RecordedHost
 from tests.promises.network import HEARTBEAT_SECONDS, ContactMonitor, Partition
-from tests.promises.plan import INBOUND_PARTITION, MINORITY_SERVICE, ROUND_SECONDS, Fault
+from tests.promises.plan import INBOUND_PARTITION, MINORITY_SERVICE, ROUND_SECONDS, UPGRADE, Fault
 from tests.promises.record import Entry
 from toys.traffic import Session
 
@@ -153,6 +154,8 @@ class FaultInjector:
     async def inject_fault(self) -> None:
         if self.fault.kind == "power_loss":
             await self.inject_power_loss()
+        elif self.fault.kind == UPGRADE:
+            await self.inject_upgrade()
         elif self.fault.kind.endswith("partition"):
             await self.inject_partition()
         elif self.fault.kind.startswith("pause"):
@@ -210,6 +213,19 @@ class FaultInjector:
         async with self.wait_for_heal():
             self.mark_time("heal_time")
             host.start()
+            self.record_fault()
+
+    async def inject_upgrade(self) -> None:
+        # The restart resets this counter, which is the evidence that hostile peers misbehaved.
+        await self.recorder.sleep_until(self.fault.start_time - 0.5)
+        status = await asyncio.to_thread(self.host.get_status)
+        self.fields["penalty_count"] = status.get("overlay", {}).get("penalty_count", 0)
+        await self.wait_for_start()
+        self.fields["exit_status"] = await self.host.kill_agent(signal.SIGTERM)
+        self.host.program = TOCSIN
+        async with self.wait_for_heal():
+            self.mark_time("heal_time")
+            self.host.start()
             self.record_fault()
 
     async def inject_power_loss(self) -> None:

@@ -6,6 +6,7 @@ import csv
 import json
 import os
 import shutil
+import signal
 import subprocess
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -30,6 +31,11 @@ def start_process(command: Sequence[object], **options: Any) -> "subprocess.Pope
     """
     arguments = ["setpriv", "--pdeathsig=KILL", *map(str, command)]
     return subprocess.Popen(arguments, start_new_session=True, **options)
+
+
+def get_data_path_settings(loader_line: str) -> dict[str, Any]:
+    """The proxy is the default, and earlier releases refuse the key data_path."""
+    return {"data_path": "kernel"} if loader_line else {}
 
 
 def create_fleet_files(
@@ -71,6 +77,7 @@ class RecordedHost(Host):
         self.event_path = self.data_directory / "events.jsonl"
         self.libraries: list[Path] = []
         self.wrapper: list[str] = []
+        self.program = TOCSIN
         self.event_offset = 0
         self.events: list[Entry] = []
 
@@ -79,14 +86,19 @@ class RecordedHost(Host):
             return TOY_DIRECTORY / "witnessd"
         return TOY_DIRECTORY / ("freightd-patched" if self.role == "patched" else "freightd")
 
-    def write_config(self) -> None:
+    def write_config(self, loader_line: str = "") -> None:
+        """loader_line is from run_loader, and selects the kernel path."""
         lines = self.config_path.read_text().splitlines(keepends=True)
         self.config_path.write_text("".join(line for line in lines if line[:6] != "listen"))
+        self.append_config(loader_line)
+        path_settings = get_data_path_settings(loader_line)
         self.synced_directory.mkdir()
         for service in self.plan.list_services(self.index):
             listen = f"127.0.0.1:{self.plan.get_service_port(self.index, service)}"
             if service in self.plan.toy_services:
-                self.add_toy(TOYS[service], self.role == "patched", listen=listen)
+                toy = TOYS[service]
+                toy_settings = {} if toy.uses_tls else path_settings  # Its settings name a key.
+                self.add_toy(toy, self.role == "patched", listen=listen, **toy_settings)
                 continue
             self.add_service(
                 name=service,
@@ -94,15 +106,19 @@ class RecordedHost(Host):
                 command=[self.get_executable(service), "{port}"],
                 framing="length-prefixed",
                 exempt_networks=[EXEMPT_ADDRESS],
+                **path_settings,
             )
 
     def start(self) -> None:
+        # The dynamic linker ignores a missing library, and the record would then show lost filters.
+        missing_paths = [str(path) for path in self.libraries if not path.exists()]
+        assert not missing_paths, f"build the test fixtures: {missing_paths=}"
         environment = os.environ | {
             "LD_PRELOAD": " ".join(map(str, self.libraries)),
             "WALL_CLOCK_OFFSET_LINK": str(self.clock_link),
             "SYNCED_COPY_DIRECTORY": str(self.synced_directory),
         }
-        command = [*self.wrapper, TOCSIN, "agent", "-c", self.config_path]
+        command = [*self.wrapper, self.program, "agent", "-c", self.config_path]
         self.start_program(command, env=environment)
 
     def start_hostile_peer(self, build_id: str, bug_id: str) -> None:
@@ -116,11 +132,11 @@ class RecordedHost(Host):
         with self.log_path.open("ab") as log:
             self.process = start_process(command, stdout=log, stderr=log, **options)
 
-    async def kill_agent(self) -> int:
+    async def kill_agent(self, signal_number: int = signal.SIGKILL) -> int:
         """Return the exit status. The event log is recorded and then removed."""
         assert self.process is not None
         process, self.process = self.process, None
-        process.kill()
+        process.send_signal(signal_number)
         while process.poll() is None:
             await asyncio.sleep(0.002)
         self.record_events()
@@ -148,7 +164,7 @@ class RecordedHost(Host):
         """Return the exit status and standard output of a `tocsin` command for this host."""
         command = map(str, [*arguments, "-c", self.config_path])
         process = await asyncio.create_subprocess_exec(
-            TOCSIN, *command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL
+            self.program, *command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL
         )
         output, _ = await process.communicate()
         return process.returncode, output
@@ -171,16 +187,21 @@ class RecordedHost(Host):
     async def record_filters(self, entry_type: str) -> list[Entry]:
         exit_status, output = await self.run_command("filter", "list", "--json")
         filters: list[Entry] = json.loads(output) if exit_status == 0 else []
-        self.recorder.write_entry(entry_type, host=self.index, filters=filters)
+        self.recorder.write_entry(
+            entry_type, host=self.index, filters=filters, exit_status=exit_status
+        )
         return filters
 
 
 @contextlib.contextmanager
-def create_single_host(plan: Plan, directory: Path) -> Iterator[tuple[Cluster, RecordedHost]]:
+def create_single_host(
+    plan: Plan, directory: Path, loader_line: str = ""
+) -> Iterator[tuple[Cluster, RecordedHost]]:
     """Yield a separate fleet and its only host, which is not started and has its own record."""
     with contextlib.closing(Cluster(directory, host_count=1)) as cluster:
         host = RecordedHost(plan, 0, directory, Recorder(directory / "record.jsonl"))
         host.synced_directory.mkdir()
+        host.append_config(loader_line)
         try:
             yield cluster, host
         finally:

@@ -41,6 +41,9 @@ class History:
         for entry in sorted(entries, key=lambda entry: float(entry["time"])):
             self.entries[entry["entry"]].append(entry)
         self.roles: list[str] = self["start"][0]["roles"] if self["start"] else []
+        self.uses_kernel_path = any(
+            start["options"].get("uses_kernel_path") for start in self["start"]
+        )
         self.faults: dict[int, list[Entry]] = defaultdict(list)
         for fault in self["fault"]:
             self.faults[fault["host"]].append(fault)

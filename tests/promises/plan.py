@@ -15,10 +15,14 @@ FREIGHT_SERVICE = "freight"
 MINORITY_SERVICE = "witness-minority"
 # A JSON API, a login on another connection, TLS, all three with gzip, a ticket, and zlib frames.
 TOY_SERVICES = ("bookings", "drivers", "seals", "portal-hardened", "weighbridge", "scans-o3")
-RESTART_KINDS = ("kill", "old_disk", "empty_disk", "power_loss")
+KILL_KINDS = ("kill", "old_disk", "empty_disk", "power_loss")
+# The host stops gracefully with PREVIOUS_VERSION, and starts with this version.
+UPGRADE = "upgrade"
+PREVIOUS_VERSION = "0.5.0"
+RESTART_KINDS = (*KILL_KINDS, UPGRADE)
 # P2, not P4, covers these. A partial partition leaves only links to patched and hostile hosts.
 CONNECTED_KINDS = ("short_partition", "partial_partition")
-FAULT_KINDS = (*RESTART_KINDS, "pause_host", "pause_agent", "partition", *CONNECTED_KINDS)
+FAULT_KINDS = (*KILL_KINDS, "pause_host", "pause_agent", "partition", *CONNECTED_KINDS)
 # The host can send, but receives nothing.
 INBOUND_PARTITION = "inbound_partition"
 # These excuse nothing: every promise must hold on the affected host.
@@ -59,6 +63,10 @@ class Options:
     # Unless zero, each site has a saturated link with this rate. One machine only.
     wan_kbit: int = 0
     wan_loss_percent: int = 15
+    # Unless zero, the fleet's services have data_path = "kernel". One machine only, as root.
+    uses_kernel_path: int = 0
+    # Unless zero, honest hosts start with PREVIOUS_VERSION, and each round upgrades this many.
+    upgrades_per_round: int = 0
 
 
 @dataclass(frozen=True)
@@ -96,6 +104,10 @@ class Plan:
             self.behaviours[host] = "collude"
         self.outbreaks: list[Outbreak] = []
         self.faults: list[Fault] = []
+        self.old_hosts: list[int] = []
+        if options.upgrades_per_round:
+            self.old_hosts = self.list_hosts("vulnerable", "patched")
+            self.create_generator("upgrades").shuffle(self.old_hosts)
         kinds = [INBOUND_PARTITION] * options.inbound_partition_count
         self.fault_kinds = itertools.cycle(kinds + generator.sample(FAULT_KINDS, len(FAULT_KINDS)))
         for round_index in range(options.round_count):
@@ -112,6 +124,11 @@ class Plan:
         recovering_hosts = {host for fault in recent_faults for host in fault.hosts}
         hosts = [host for host in self.list_hosts("vulnerable") if host not in recovering_hosts]
         generator.shuffle(hosts)
+        count = self.options.upgrades_per_round
+        for host in self.old_hosts[round_index * count :][:count]:
+            delay = generator.choice([-0.4, generator.uniform(0, 0.05)])
+            self.faults.append(Fault(UPGRADE, (host,), trigger_time + delay))
+            hosts = [other for other in hosts if other != host]
         if side := self.choose_partition_side(round_index, hosts):
             self.faults.append(Fault("partition", side, start_time))
             hosts = [host for host in hosts if host not in side]

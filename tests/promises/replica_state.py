@@ -12,7 +12,7 @@ from pathlib import Path
 from tests.promises import witness
 from tests.promises.audits import reaches_bug_unguarded, write_alert
 from tests.promises.clients import run_session
-from tests.promises.fleet import RecordedHost, create_single_host
+from tests.promises.fleet import RecordedHost, create_single_host, get_data_path_settings
 from tests.promises.plan import Plan
 from tests.promises.record import Recorder
 from toys.freight.traffic import encode_frame
@@ -59,20 +59,27 @@ async def record_steps(host: RecordedHost, recorder: Recorder) -> None:
 
 
 @contextlib.contextmanager
-def start_witness_host(plan: Plan, directory: Path, *arguments: str) -> Iterator[RecordedHost]:
-    with create_single_host(plan, directory) as (cluster, host):
-        host.add_service(
-            name=SERVICE,
-            listen=f"127.0.0.1:{host.port}",
-            command=[host.get_executable(SERVICE), "{port}", *arguments],
-            framing="length-prefixed",
-        )
+def start_witness_host(
+    plan: Plan, directory: Path, loader_line: str, *arguments: str
+) -> Iterator[RecordedHost]:
+    with create_single_host(plan, directory, loader_line) as (cluster, host):
+        ports = {SERVICE: host.port}
+        if loader_line:  # For create_resources. Status lists it second, by its name.
+            ports[f"{SERVICE}-neighbour"] = cluster.ports.reserve_ports()
+        for name, port in ports.items():
+            host.add_service(
+                name=name,
+                listen=f"127.0.0.1:{port}",
+                command=[host.get_executable(SERVICE), "{port}", *arguments],
+                framing="length-prefixed",
+                **get_data_path_settings(loader_line),
+            )
         cluster.start([host])
         host.wait_for_status(lambda status: status["services"][0]["can_verify"])
         yield host
 
 
-def audit_replica_state(plan: Plan, directory: Path, recorder: Recorder) -> None:
+def audit_replica_state(plan: Plan, directory: Path, recorder: Recorder, loader_line: str) -> None:
     # A replica that starts a thread is never restored.
-    with start_witness_host(plan, directory, "single") as host:
+    with start_witness_host(plan, directory, loader_line, "single") as host:
         asyncio.run(record_steps(host, recorder))

@@ -83,6 +83,6 @@ async def record_cases(host: RecordedHost, recorder: Recorder) -> None:
     record_warnings(host, recorder, "a restart despite a filter", pid)
 
 
-def audit_screening(plan: Plan, directory: Path, recorder: Recorder) -> None:
-    with start_witness_host(plan, directory) as host:
+def audit_screening(plan: Plan, directory: Path, recorder: Recorder, loader_line: str) -> None:
+    with start_witness_host(plan, directory, loader_line) as host:
         asyncio.run(record_cases(host, recorder))

@@ -1,6 +1,7 @@
 """Runs one machine's part of a plan and writes its record."""
 
 import asyncio
+import contextlib
 import dataclasses
 import itertools
 import os
@@ -8,6 +9,8 @@ import time
 from collections.abc import Sequence
 from pathlib import Path
 
+from harness.loader import run_loader
+from harness.releases import get_release_directory
 from tests.promises import audits, faults, toy_outbreaks
 from tests.promises.clients import FREIGHT, record_session, send_benign_load, send_variant
 from tests.promises.congestion import congest_links
@@ -20,10 +23,17 @@ from tests.promises.fleet import (
 )
 from tests.promises.network import ContactMonitor, get_loopback_address
 from tests.promises.overloads import OverloadInjector
-from tests.promises.plan import CLOCK_OFFSETS_SECONDS, FREIGHT_SERVICE, Outbreak, Plan
+from tests.promises.plan import (
+    CLOCK_OFFSETS_SECONDS,
+    FREIGHT_SERVICE,
+    PREVIOUS_VERSION,
+    Outbreak,
+    Plan,
+)
 from tests.promises.record import Recorder
 from tests.promises.replica_state import audit_replica_state
 from tests.promises.screening_audit import audit_screening
+from tests.promises.transparency_audit import audit_transparency
 from toys import client
 
 EVENT_POLL_SECONDS = 0.005
@@ -84,7 +94,7 @@ class Workload:
         self.start_unix_time = unix_time
         self.recorder.set_start_time(unix_time)
 
-    def create_files(self) -> None:
+    def create_files(self, loader_line: str = "") -> None:
         addresses: Sequence[str] = [get_loopback_address(host.index) for host in self.hosts]
         key_directory = None
         if self.machines:
@@ -92,7 +102,9 @@ class Workload:
         create_fleet_files(self.plan, self.directory / "fleet", addresses, key_directory)
         for host in self.hosts:
             host.libraries = [] if self.machines else [WALL_CLOCK_LIBRARY, SYNCED_COPY_LIBRARY]
-            host.write_config()
+            host.write_config(loader_line)
+            if host.index in self.plan.old_hosts:
+                host.program = get_release_directory(PREVIOUS_VERSION) / "tocsin"
 
     def start_hosts(self) -> None:
         ids = learn_freight_ids(self.directory / "single", self.hosts[0].libraries, self.plan)
@@ -114,7 +126,17 @@ class Workload:
         assert self.recorder.get_time() < 0, "the hosts were not ready at --start-time"
 
     def run_plan(self) -> None:
-        self.create_files()
+        loader = run_loader(self.directory) if self.plan.options.uses_kernel_path else None
+        with loader or contextlib.nullcontext("") as loader_line:
+            self.create_files(loader_line)
+            self.run_fleet()
+            audit_replica_state(self.plan, self.directory / "state", self.recorder, loader_line)
+            audit_screening(self.plan, self.directory / "screening", self.recorder, loader_line)
+            if loader_line:
+                directory = self.directory / "transparency"
+                audit_transparency(self.plan, directory, self.recorder, loader_line)
+
+    def run_fleet(self) -> None:
         try:
             self.overloads.create_memory_groups()
             self.start_hosts()
@@ -124,8 +146,6 @@ class Workload:
                 host.stop()
             self.overloads.close()
             faults.set_wall_clock(self.hosts[0], 0, self.start_unix_time)
-        audit_replica_state(self.plan, self.directory / "state", self.recorder)
-        audit_screening(self.plan, self.directory / "screening", self.recorder)
 
     def create_injectors(self) -> list[faults.FaultInjector]:
         injectors = []
@@ -171,6 +191,8 @@ class Workload:
         await asyncio.gather(*map(toy_outbreaks.audit_toy_services, self.vulnerable_hosts))
         await asyncio.gather(*map(audits.audit_confinement, self.vulnerable_hosts[:1]))
         await asyncio.gather(*map(audits.audit_filters, self.honest_hosts))
+        if not self.machines:  # Other machines may still be changing their filters.
+            await audits.audit_fleet_status(self.vulnerable_hosts[0])
         for host in self.hosts:
             is_running = host.process is not None and host.process.poll() is None
             status = await asyncio.to_thread(host.get_status)

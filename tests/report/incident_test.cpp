@@ -139,5 +139,12 @@ RC_GTEST_PROP(TimelinePlotPropertyTest, any_timeline_gives_finite_coordinates,
   RC_ASSERT(plot.find("nan") == std::string::npos);
 }
 
+TEST(Timeline, keeps_few_infections_beside_many_protections) {
+  const Json timeline = encode_timeline({1, 2, 3}, std::vector<double>(50'000, 100));
+  EXPECT_LE(timeline.size(), 501U);
+  EXPECT_EQ(timeline.at(2), (Json{{"time_ms", 3}, {"infected_count", 3}, {"protected_count", 0}}));
+  EXPECT_EQ(timeline.back().at("protected_count"), 50'000);
+}
+
 }  // namespace
 }  // namespace tocsin::report

@@ -58,6 +58,27 @@ struct FakeHost {
   int last_process_id = 0;
 };
 
+TEST(ReplicaBudget, keeps_spares_only_for_large_replicas_on_a_host_with_many_services) {
+  FakeHost host(100'000);
+  const Reservation large_worker = host.reserve_replica(Purpose::Idle, 2);
+  const auto add_small_service = [&] {
+    host.size = std::make_shared<ReplicaSize>(ReplicaSize{1024 * kMebibyte, kMebibyte});
+    return host.reserve_replica(Purpose::Idle, 2);
+  };
+  const Reservation small_worker = add_small_service();
+  const Reservation standby = host.reserve_replica(Purpose::Standby);
+  const Reservation third_worker = add_small_service();
+  EXPECT_EQ(small_worker->spare_count, 2);
+  EXPECT_EQ(standby->state, State::Granted);
+
+  const Reservation fourth_worker = add_small_service();
+  EXPECT_EQ(fourth_worker->state, State::Granted);
+  EXPECT_EQ(small_worker->spare_count + fourth_worker->spare_count, 0);
+  EXPECT_EQ(standby->state, State::Revoked);
+  EXPECT_EQ(large_worker->spare_count, 2);
+  EXPECT_EQ(host.reserve_replica(Purpose::Screening, 1)->spare_count, 1);
+}
+
 TEST(ReplicaBudget, leaves_half_of_the_memory_when_replicas_have_no_work) {
   FakeHost host(900);
   const Reservation worker = host.reserve_replica(Purpose::Idle, 2);

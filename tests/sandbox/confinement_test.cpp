@@ -83,8 +83,8 @@ TEST_F(ConfinementTest, replica_cannot_reach_listeners_of_the_host) {
   const std::string socket_path = directory_.get_path() / "control.sock";
   const FileDescriptor local_listener = require_value(listen_local_socket(socket_path, 0666));
   FixturePool pool("single", {.files = {directory_.get_path()}});
-  EXPECT_EQ(pool.run_command("connect " + to_string(listener_endpoint_)), "failed");
-  EXPECT_EQ(pool.run_command("connect " + socket_path), "failed");
+  for (const std::string& destination : {to_string(listener_endpoint_), socket_path})
+    EXPECT_EQ(pool.replay_session({"connect " + destination}).used_stub, destination);
   EXPECT_EQ(pool.run_command(fmt::format("socket {}", AF_VSOCK)), "failed");
   EXPECT_FALSE(wait_until_readable(listener_.get(), 0ms));
   EXPECT_FALSE(wait_until_readable(local_listener.get(), 0ms));

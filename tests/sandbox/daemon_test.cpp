@@ -175,11 +175,15 @@ assert os.stat("/tmp/log").st_size == 128 << 20)")
 TEST(DaemonTest, error_of_a_silent_failure_names_the_file_the_call_and_the_syslog_message) {
   FixturePool pool = make_pool(R"(
 os.access("/etc/depots.table", os.R_OK)
-os.sync()
+try:
+    import _socket
+    _socket.socket(_socket.AF_VSOCK)
+except OSError:
+    pass
 syslog.syslog("no depots")
 os._exit(1))");
   const Result<Replica> replica = pool.get_pool().acquire();
-  for (const char* text : {"access(/etc/depots.table): ENOENT", "sync(): ENOSYS", "no depots"})
+  for (const char* text : {"access(/etc/depots.table): ENOENT", "socket(): ENOSYS", "no depots"})
     EXPECT_TRUE(has_error(replica, text));
 }
 

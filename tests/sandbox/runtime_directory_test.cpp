@@ -56,7 +56,7 @@ TEST_F(RuntimeDirectoryTest, sockets_and_fifos_lead_to_no_process_of_the_host) {
   const FileDescriptor listener = require_value(listen_local_socket(library_ + "socket", 0666));
   ASSERT_EQ(mkfifo((library_ + "fifo").c_str(), 0666), 0);
   const FileDescriptor fifo(open((library_ + "fifo").c_str(), O_RDWR | O_CLOEXEC));
-  EXPECT_EQ(pool.run_command("connect " + library_ + "socket"), "failed");
+  EXPECT_EQ(pool.replay_session({"connect " + library_ + "socket"}).used_stub, library_ + "socket");
   pool.replay_session({"write " + library_ + "fifo"});
   EXPECT_FALSE(wait_until_readable(listener.get(), {}));
   EXPECT_FALSE(wait_until_readable(fifo.get(), {}));
@@ -128,8 +128,10 @@ TEST_F(RuntimeDirectoryTest,
   create_directory("state", 0700);
   for (const char* name : {"state/listed", "state/a.conf", "state/other"}) create_file(name, 0600);
   ReplicaSpecBuilder builder = make_builder({.files = {library_ + "state/listed"}});
-  EXPECT_TRUE(builder.add_runtime_directory(library_ + "state/a.conf"));
-  EXPECT_FALSE(builder.add_runtime_directory(library_ + "state/other"));
+  for (const char* name : {"state/a.conf", "state/other"}) {
+    require_value(builder.add_access({library_ + name, AccessKind::Read},
+                                     open_regular_file(library_ + name)));
+  }
   const auto run_confined = [&] {
     const auto pool =
         require_value(ReplicaPool::create(builder.get_spec(), {.confine_caller = true}));

@@ -230,5 +230,76 @@ TEST_P(PilotHandover, return_to_the_pilot_roster_during_a_peer_outage_closes_no_
 
 INSTANTIATE_TEST_SUITE_P(Seed, PilotHandover, list_seeds(9));
 
+// Hosts join by revisions of one roster version, and are not counted.
+class Revision : public FleetFixture {
+ protected:
+  // The second roster lists the counted hosts.
+  void start_counted_hosts(const std::vector<HostSpec>& hosts) {
+    create_fleet(hosts);
+    for (HostIndex host = 0; host < hosts.size(); ++host) {
+      if (hosts[host].is_counted) members_.push_back(get_member(host));
+    }
+    install_roster(fleet_->sign_roster(members_));
+    for (HostIndex host = 0; host < hosts.size(); ++host) {
+      if (hosts[host].is_counted) get_host(host).start_agent();
+    }
+    fleet_->run_for(1us);
+    ASSERT_TRUE(wait_until_serving(10s));
+  }
+
+  // Every other host gets a new index.
+  void join_host(HostIndex host) {
+    members_.insert(members_.begin(), get_member(host));
+    install_roster(fleet_->sign_revision(members_));
+    get_host(host).start_agent();
+  }
+
+  void install_roster(const Bytes& roster) {
+    for (SimulatedHost& host : fleet_->get_hosts()) host.install_roster(roster);
+  }
+
+  [[nodiscard]] overlay::Member get_member(HostIndex host) const {
+    return fleet_->get_world().get_membership()->get_member(host);
+  }
+
+  std::vector<overlay::Member> members_;
+};
+
+TEST_P(Revision, hosts_open_and_stay_open_while_revisions_are_faster_than_a_round_trip) {
+  settings_.network = {.wan_round_trip = 680ms, .wan_loss = 0.05};
+  for (const HostIndex counted_count : {1, 12}) {
+    members_.clear();
+    std::vector<HostSpec> hosts;
+    for (HostIndex host = 0; host < 140; ++host) {
+      const bool is_counted = host < counted_count;
+      hosts.push_back({.site_index = static_cast<std::uint16_t>(host % (is_counted ? 2 : 3)),
+                       .is_counted = is_counted});
+    }
+    start_counted_hosts(hosts);
+    for (HostIndex host = counted_count; host < hosts.size(); ++host) {
+      join_host(host);
+      fleet_->run_for(120ms);
+      EXPECT_TRUE(host < 50 || get_host(host - 50).is_serving()) << host;
+    }
+    EXPECT_EQ(fleet_->sum_counter(&Counters::lease_lapse_count), 0);
+  }
+}
+
+TEST_P(Revision, restarted_host_uses_the_witnesses_of_an_earlier_revision) {
+  std::vector<HostSpec> hosts(3);
+  hosts.resize(20, {.is_counted = false});
+  start_counted_hosts(hosts);
+  fleet_->run_for(2s);
+  for (HostIndex host = 3; host < hosts.size(); ++host)
+    members_.emplace_back(get_member(host)).is_counted = true;
+  install_roster(fleet_->sign_revision(members_));
+  get_host(2).kill_agent();
+  get_host(2).start_agent();
+  fleet_->run_for(1us);
+  EXPECT_TRUE(wait_until_serving(10s));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, Revision, list_seeds(2));
+
 }  // namespace
 }  // namespace tocsin::sim

@@ -1,5 +1,5 @@
 // The lease on the worst link that it must survive. TOCSIN_HOST_COUNT=40000 runs these tests on a
-// full fleet, and they print what they measure.
+// full fleet, TOCSIN_SITE_COUNT=600 on one with carriers, and they print what they measure.
 #include <fmt/ranges.h>
 
 #include <thread>
@@ -16,10 +16,13 @@ std::vector<std::size_t> list_site_sizes(std::size_t min_host_count = 0) {
   const std::size_t host_count =
       std::max(min_host_count, read_environment_integer("TOCSIN_HOST_COUNT", 300));
   std::vector<std::size_t> sizes{std::min<std::size_t>(700, host_count / 4), 3, 12};
-  const std::size_t other_count = std::clamp<std::size_t>(host_count / 700, 4, 57);
+  const std::size_t other_count =
+      read_environment_integer("TOCSIN_SITE_COUNT",
+                               std::clamp<std::size_t>(host_count / 700, 4, 57) + 3) -
+      3;
   const std::size_t unit = (host_count - sizes[0] - 15) * 2 / other_count;
   for (std::size_t site = 1; site < other_count; ++site) {
-    sizes.push_back(unit * site / (other_count + 1));
+    sizes.push_back(std::max<std::size_t>(1, unit * site / (other_count + 1)));
   }
   sizes.push_back(host_count - std::reduce(sizes.begin(), sizes.end()));
   return sizes;
@@ -143,6 +146,16 @@ class LeaseRequirement : public FleetFixture {
     EXPECT_LE(opening, timeout);
   }
 
+  // Each agent of the first site runs once per `interval`.
+  void run_busy_site(Duration interval, HostIndex interval_count) {
+    constexpr HostIndex kPhaseCount = 50;
+    for (HostIndex step = 0; step < interval_count * kPhaseCount; ++step) {
+      for (HostIndex host = step % kPhaseCount; host < site_sizes_[0]; host += kPhaseCount)
+        get_host(host).pause_host(interval - 100us);
+      fleet_->run_for(interval / kPhaseCount);
+    }
+  }
+
   void isolate_every_site(Duration duration) {
     fleet_->cut_links(duration, [&](HostIndex source, HostIndex destination) {
       return !get_membership().is_same_site(source, destination);
@@ -253,13 +266,19 @@ TEST_P(LeaseRequirement, site_that_is_three_quarters_hostile_closes_no_gate) {
 
 TEST_P(LeaseRequirement, agents_that_run_every_half_second_close_no_gate) {
   start_congested_fleet(0.15);
-  constexpr HostIndex kPhaseCount = 50;
-  for (HostIndex step = 0; step < 30 * kPhaseCount; ++step) {
-    for (HostIndex host = step % kPhaseCount; host < site_sizes_[0]; host += kPhaseCount) {
-      get_host(host).pause_host(500ms - 100us);
-    }
-    fleet_->run_for(500ms / kPhaseCount);
+  run_busy_site(500ms, 30);
+  EXPECT_EQ(fleet_->sum_counter(&Counters::lease_lapse_count), 0);
+}
+
+TEST_P(LeaseRequirement, busy_agents_stay_open_when_the_root_and_half_of_their_site_fail) {
+  settings_.network.wan_loss = 0.05;
+  start_sites({200, 200, 200});
+  const auto hosts = get_membership().get_layout().get_cell_hosts(0);
+  for (std::size_t rank = 0; rank < hosts.size(); ++rank) {
+    if (rank < 4 || random_.draw_index(2) == 0) get_host(hosts[rank]).cut_power();
   }
+  run_busy_site(read_environment_integer("TOCSIN_BUSY_INTERVAL_MS", 500) * 1ms, 12);
+  fmt::print("closure_count={}\n", fleet_->sum_counter(&Counters::lease_lapse_count));
   EXPECT_EQ(fleet_->sum_counter(&Counters::lease_lapse_count), 0);
 }
 
@@ -421,6 +440,119 @@ TEST_P(LeaseRequirement, third_of_many_sites_closes) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seed, LeaseRequirement, list_seeds(2));
+
+class CatchUpTraffic : public LeaseRequirement {};
+
+TEST_P(CatchUpTraffic, hundreds_of_restarted_sites_keep_lying_witnesses_below_the_ceiling) {
+  settings_.network.wan_round_trip = 280ms;
+  start_sites(std::vector<std::size_t>(260, 1));
+  const overlay::FleetLayout& layout = get_membership().get_layout();
+  ASSERT_TRUE(layout.has_carriers());
+  const auto liars = std::span(layout.get_committee(0).witnesses).first(4);
+  for (const HostIndex host : liars) get_host(host).turn_hostile(hostile::Behaviour::InventDigest);
+  restart_fleet();
+  fleet_->run_for(100ms);
+  const auto count_received_bytes = [&] {
+    return fleet_->get_world().get_honest_wan_traffic()[liars.front()].received_bytes;
+  };
+  for (Duration timeout = 10s; fleet_->count_hosts(std::not_fn(&SimulatedHost::is_serving)) > 0;
+       timeout -= 1s) {
+    ASSERT_GT(timeout, 0s);
+    const std::uint64_t initial_bytes = count_received_bytes();
+    fleet_->run_for(1s);
+    const double megabits = 8e-6 * static_cast<double>(count_received_bytes() - initial_bytes);
+    fmt::print("megabits_per_second={:.3f}\n", megabits);
+    EXPECT_LT(megabits, kCeilingMegabits);
+  }
+}
+
+// Enough sites for carriers.
+class ManySites : public LeaseRequirement {
+ protected:
+  void SetUp() override {
+    settings_.network = {.wan_round_trip = 280ms, .wan_loss = 0.05, .wan_megabits_per_second = 2};
+    start_sites(std::vector<std::size_t>(400, 3));
+    ASSERT_TRUE(get_membership().get_layout().has_carriers());
+  }
+
+  // Of each site, in the busier direction. Sorted.
+  std::vector<double> measure_megabits_per_second(Duration duration) {
+    const auto before = fleet_->get_world().get_honest_wan_traffic();
+    fleet_->run_for(duration);
+    std::vector<double> rates;
+    for (const scenario::WanTraffic& after : fleet_->get_world().get_honest_wan_traffic()) {
+      const auto byte_count = std::max(after.sent_bytes - before[rates.size()].sent_bytes,
+                                       after.received_bytes - before[rates.size()].received_bytes);
+      rates.push_back(0.008 * static_cast<double>(byte_count) / to_milliseconds(duration));
+    }
+    std::ranges::sort(rates);
+    return rates;
+  }
+
+  void expect_opening_below_ceiling(Duration timeout) {
+    for (; count_serving([](HostIndex /*host*/) { return true; }) < 1200; timeout -= 1s) {
+      ASSERT_GT(timeout, 0s);
+      EXPECT_LT(measure_megabits_per_second(1s).back(), kCeilingMegabits);
+    }
+  }
+};
+
+TEST_P(ManySites, traffic_is_low_while_open_and_below_the_ceiling_while_opening) {
+  fleet_->run_for(3s);
+  const std::vector<double> rates = measure_megabits_per_second(3s);
+  fmt::print("median_megabits_per_second={:.3f} max={:.3f}\n", rates[200], rates.back());
+  EXPECT_LT(rates[200], 0.15);
+  EXPECT_LT(rates.back(), 0.3);
+  isolate_every_site(4s);
+  fleet_->run_for(4s);
+  expect_opening_below_ceiling(5s);
+  restart_fleet();
+  expect_opening_below_ceiling(10s);
+}
+
+TEST_P(ManySites, loss_of_every_carrier_closes_no_gate) {
+  const overlay::FleetLayout& layout = get_membership().get_layout();
+  for (const overlay::CellIndex cell : layout.get_carried_cells()) {
+    if (layout.get_stripe(cell)) get_host(layout.get_cell_hosts(cell).front()).cut_power();
+  }
+  expect_no_closure(8s);
+}
+
+TEST_P(ManySites, cut_off_third_closes_despite_liars_and_the_rest_serves) {
+  const IndexPredicate is_isolated = select_third();
+  turn_hostile_in(is_isolated, 30, "lie", "lie");
+  fleet_->run_for(2s);
+  isolate_hosts(is_isolated, 1h);
+  expect_closure(is_isolated);
+  fleet_->run_for(3s);
+  EXPECT_EQ(count_serving(is_isolated), 0);
+  EXPECT_EQ(fleet_->count_hosts([&](const SimulatedHost& host) {
+    return !is_isolated(host.get_index()) && host.get_status().counters.lease_lapse_count > 0;
+  }),
+            0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, ManySites, list_seeds(1));
+INSTANTIATE_TEST_SUITE_P(Seed, CatchUpTraffic, list_seeds(1));
+
+// The witnesses of the ten larger sites share small budgets, so their statements come slowly.
+class UnevenSites : public LeaseRequirement {};
+
+TEST_P(UnevenSites, hosts_fetch_a_reserve_of_statements_and_stay_open_among_silent_neighbours) {
+  settings_.network.wan_loss = 0.05;
+  std::vector<std::size_t> site_sizes(10, 24);
+  site_sizes.resize(300, 2);
+  start_sites(site_sizes);
+  fleet_->run_for(2s);
+  const auto lacks_reserve = [](const SimulatedHost& host) {
+    return host.get_status().heard_witnesses.size() < 115;
+  };
+  EXPECT_EQ(fleet_->count_hosts(lacks_reserve), 0);
+  turn_hosts_hostile(230, "silent", [](HostIndex host) { return host < 240 && host % 24 != 0; });
+  expect_no_closure(8s);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, UnevenSites, list_seeds(1));
 
 class ElectionTraffic : public LeaseRequirement {
  protected:

@@ -11,7 +11,8 @@ class Management : public FleetFixture {
     std::vector<HostIndex> hosts(host_count);
     std::iota(hosts.begin(), hosts.end(), 0);
     return get_host(0).get_node().start_fleet_query(
-        hosts, timeout, [this](std::vector<HostReport> reports) { reports_ = std::move(reports); },
+        hosts, overlay::ReportDetail::Full, timeout,
+        [this](std::vector<HostReport> reports) { reports_ = std::move(reports); },
         fleet_->get_time());
   }
 

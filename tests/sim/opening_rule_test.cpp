@@ -215,32 +215,42 @@ TEST_P(OpeningRule, alert_in_a_newer_format_causes_a_warning_and_holds_no_gate) 
   }
 }
 
+// Host 9 holds an alert and reaches only host 0, which starts last.
 class LoneWitness : public FleetFixture {
  protected:
-  // Host 9 holds an alert and reaches only host 0, which starts last. Returns in how many of 200
-  // fleets host 0 opens without the filter.
-  std::size_t count_unprotected_openings(double loss) {
-    constexpr std::uint64_t kFleetCount = 200;
-    constexpr HostIndex kWitness = 9;
+  static constexpr HostIndex kWitness = 9;
+
+  void start_other_hosts(std::uint64_t seed, double loss) {
     settings_.network.wan_round_trip = 680ms;
     settings_.network.wan_loss = loss;
+    settings_.seed = seed;
+    create_fleet(make_sites({1, 8, 1}));
+    fleet_->cut_links(1h, [](HostIndex source, HostIndex destination) {
+      return (source == kWitness || destination == kWitness) && source != 0 && destination != 0;
+    });
+    get_host(kWitness).store_proof({});
+    for (HostIndex host = 1; host <= kWitness; ++host) get_host(host).start_agent();
+    fleet_->run_for(5s);
+  }
+
+  // Returns whether host 0 had the filter when it opened.
+  bool start_last_host() {
+    get_host(0).start_agent();
+    fleet_->run_for(1us);
+    const auto has_rejoined = [](const SimulatedHost& host) {
+      return host.get_index() != 0 || (host.is_serving() && host.has_filter());
+    };
+    EXPECT_TRUE(wait_until_all(has_rejoined, 60s)) << "seed=" << settings_.seed;
+    return get_host(0).get_min_opening_bug_count() > 0;
+  }
+
+  // Of 200 fleets.
+  std::size_t count_unprotected_openings(double loss) {
+    constexpr std::uint64_t kFleetCount = 200;
     std::size_t unprotected_count = 0;
     for (std::uint64_t index = 0; index < kFleetCount; ++index) {
-      settings_.seed = kFleetCount * GetParam() + index;
-      create_fleet(make_sites({1, 8, 1}));
-      fleet_->cut_links(1h, [](HostIndex source, HostIndex destination) {
-        return (source == kWitness || destination == kWitness) && source != 0 && destination != 0;
-      });
-      get_host(kWitness).store_proof({});
-      for (HostIndex host = 1; host <= kWitness; ++host) get_host(host).start_agent();
-      fleet_->run_for(5s);
-      get_host(0).start_agent();
-      fleet_->run_for(1us);
-      const auto has_rejoined = [](const SimulatedHost& host) {
-        return host.get_index() != 0 || (host.is_serving() && host.has_filter());
-      };
-      EXPECT_TRUE(wait_until_all(has_rejoined, 60s)) << "seed=" << settings_.seed;
-      unprotected_count += get_host(0).get_min_opening_bug_count() == 0 ? 1 : 0;
+      start_other_hosts(kFleetCount * GetParam() + index, loss);
+      unprotected_count += start_last_host() ? 0 : 1;
     }
     return unprotected_count;
   }
@@ -256,6 +266,33 @@ TEST_P(LoneWitness, opening_awaits_its_alert_at_15_percent_loss) {
 
 TEST_P(LoneWitness, opening_awaits_its_alert_at_50_percent_loss) {
   EXPECT_EQ(count_unprotected_openings(0.5), 0);
+}
+
+// With one copy every 1.5 s and deferrals for the other requests, the first four seeds lose every
+// copy for 20 s. The time limit detects that also if other changes alter their random draws.
+TEST_P(LoneWitness, repeats_its_alert_while_it_has_spare_budget) {
+  for (const std::uint64_t seed : {1164, 1524, 2060, 2343, 1, 2, 3, 4, 5, 6, 7, 8}) {
+    start_other_hosts(seed, 0.5);
+    const TimePoint start_time = fleet_->get_time();
+    EXPECT_TRUE(start_last_host()) << "seed=" << seed;
+    EXPECT_LT(fleet_->get_time() - start_time, 5s) << "seed=" << seed;
+  }
+}
+
+// The boundary of P4 in docs/lease.md. Host 0 cannot tell the two fleets apart before it opens.
+TEST_P(LoneWitness, whose_datagrams_are_all_lost_is_awaited_exactly_as_long_as_a_dead_one) {
+  start_other_hosts(GetParam(), 0);
+  get_host(kWitness).cut_power();
+  get_host(0).start_agent();
+  fleet_->run_for(3s);
+  ASSERT_TRUE(get_host(0).is_serving());
+  const TimePoint opening_time = get_host(0).get_openings().front().time;
+
+  start_other_hosts(GetParam(), 0);
+  fleet_->cut_links(3s,
+                    [](HostIndex source, HostIndex /*destination*/) { return source == kWitness; });
+  EXPECT_FALSE(start_last_host());
+  EXPECT_EQ(get_host(0).get_openings().front().time, opening_time);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seed, OpeningRule, list_seeds(3));

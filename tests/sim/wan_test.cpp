@@ -111,8 +111,8 @@ TEST_P(ThinWan, hostile_fleet_queries_keep_the_ceiling_and_do_not_displace_an_au
                                overlay::FleetQueryHandler handler) {
     std::vector<HostIndex> hosts(host_count);
     std::iota(hosts.begin(), hosts.end(), first_host);
-    EXPECT_TRUE(get_host(querier).get_node().start_fleet_query(hosts, 900ms, std::move(handler),
-                                                               fleet_->get_time()));
+    EXPECT_TRUE(get_host(querier).get_node().start_fleet_query(
+        hosts, overlay::ReportDetail::Full, 900ms, std::move(handler), fleet_->get_time()));
   };
   const auto flood_site = [&](HostIndex first_host, HostIndex host_count) {
     for (HostIndex index = 0; index < 200; ++index) {

@@ -76,7 +76,8 @@ TEST(BuildIdentityTest, includes_a_library_that_is_loaded_late_even_after_a_rest
   EXPECT_EQ(service.wait_for_start(2).build_id, extended.build_id);
 }
 
-TEST(BuildIdentityTest, excludes_an_uploaded_library_until_an_operator_restarts_the_service) {
+TEST(BuildIdentityTest,
+     excludes_an_uploaded_library_even_after_an_operator_has_restarted_the_service) {
   const TemporaryDirectory directory;
   SupervisedService service(make_fixture_settings());
   const BuildId build_id = service.wait_for_start().build_id;
@@ -95,10 +96,10 @@ TEST(BuildIdentityTest, excludes_an_uploaded_library_until_an_operator_restarts_
   EXPECT_EQ(service.wait_for_start(3).build_id, build_id);
 
   service.client->restart_service();
-  EXPECT_TRUE(ReplicaSpec(service.wait_for_start(4).replica_spec).files.contains(upload));
+  EXPECT_FALSE(ReplicaSpec(service.wait_for_start(4).replica_spec).files.contains(upload));
 }
 
-TEST(BuildIdentityTest, keeps_the_installed_content_of_a_data_argument_after_a_crash) {
+TEST(BuildIdentityTest, data_argument_is_no_part_of_the_build) {
   const TemporaryDirectory directory;
   const std::string records = directory.get_path() / "records.yaml";
   require_value(write_file(records, "empty"));
@@ -111,7 +112,7 @@ TEST(BuildIdentityTest, keeps_the_installed_content_of_a_data_argument_after_a_c
   service.run_command("abort");
   const RunningService restarted = service.wait_for_start(1);
   EXPECT_EQ(restarted.build_id, build_id);
-  EXPECT_EQ(FixturePool(restarted.replica_spec).run_command("read " + records), "empty");
+  EXPECT_EQ(FixturePool(restarted.replica_spec).run_command("read " + records), "failed");
 }
 
 TEST(BuildIdentityTest, excludes_libc_runtime_files_which_replicas_have_before_their_first_use) {

@@ -17,11 +17,12 @@ inline SupervisorSettings make_fixture_settings(const std::string& model = "sing
 
 // Returns the first reply, which is empty if the connection fails or closes.
 inline Bytes send_request(const Endpoint& endpoint, ByteView request,
-                          Protocol protocol = Protocol::Tcp) {
+                          Protocol protocol = Protocol::Tcp,
+                          Duration reply_timeout = kTestTimeout) {
   const FileDescriptor client = require_value(create_replay_client(protocol));
   pollfd writable{client.get(), POLLOUT, 0};
   if (!connect_to_ipv4(client.get(), endpoint) || !poll_descriptors({&writable, 1}, kTestTimeout) ||
-      !send_available(client.get(), request) || !wait_until_readable(client.get(), kTestTimeout)) {
+      !send_available(client.get(), request) || !wait_until_readable(client.get(), reply_timeout)) {
     return {};
   }
   return receive_available(client.get(), protocol).data;
@@ -29,9 +30,9 @@ inline Bytes send_request(const Endpoint& endpoint, ByteView request,
 
 // Stands in for an agent and records its supervisor's events.
 struct SupervisedService {
-  explicit SupervisedService(const SupervisorSettings& settings, const Path& socket_directory = {})
+  explicit SupervisedService(const SupervisorSettings& settings)
       : client(require_value(ServiceMonitor::create(
-            io_context, settings, socket_directory,
+            io_context, settings,
             {[this](const RunningService& event) { starts.push_back(event); },
              [this](const ServiceCrash& event) { crashes.push_back(event); },
              [this](const ServiceExec& event) { execs.push_back(event); },
@@ -47,9 +48,10 @@ struct SupervisedService {
 
   RunningService wait_for_start(std::size_t index = 0) { return wait_for_event(starts, index); }
 
-  Bytes run_command(const std::string& command) {
+  Bytes run_command(const std::string& command, Duration reply_timeout = kTestTimeout) {
     const RunningService service = wait_for_start();
-    return send_request(service.backend, command, ReplicaSpec(service.replica_spec).protocol);
+    return send_request(service.backend, command, ReplicaSpec(service.replica_spec).protocol,
+                        reply_timeout);
   }
 
   asio::io_context io_context;

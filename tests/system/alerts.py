@@ -4,6 +4,7 @@ import struct
 from typing import NamedTuple
 
 EXECUTION_CONTROL, CODE_EXECUTION, FUNCTION_ARGUMENT, BUFFER_OVERFLOW = range(1, 5)
+FILE_WRITE, LIBRARY_LOAD, CLASS_LOADING, SCRIPT_INJECTION = range(5, 9)
 FIELD_EXTENT = 3
 
 
@@ -34,6 +35,9 @@ def encode_layout(routes, bindings):
 
 def encode_alert(service, messages, location, alert_type=EXECUTION_CONTROL, layout=b""):
     """location is (message_index, offset, length)."""
-    header = b"TSCA" + bytes([2 if layout else 1, alert_type, len(service)]) + service.encode()
+    version = 4 if alert_type >= FILE_WRITE else 2 if layout else 1
+    if version == 4:  # One connection, without TLS parameters.
+        layout = (layout or bytes(4)) + bytes(2)
+    header = b"TSCA" + bytes([version, alert_type, len(service)]) + service.encode()
     body = b"".join(struct.pack(">I", len(message)) + message for message in messages)
     return header + struct.pack(">IIII", *location, len(messages)) + body + layout

@@ -1,8 +1,11 @@
+import fcntl
+import os
 import subprocess
 
 import pytest
 
 from harness.cluster import BINARY_DIRECTORY, ROOT_DIRECTORY, Cluster
+from harness.releases import get_release_directory
 
 DRILL_GROUP_COUNT = 3
 
@@ -15,11 +18,32 @@ def pytest_collection_modifyitems(items):
         item.add_marker(pytest.mark.xdist_group(f"drills-{index % DRILL_GROUP_COUNT}"))
 
 
+def build_package(tmp_path_factory, name, source_directory, binary_directory):
+    """Build it uncompressed, once for all workers of pytest-xdist, and return its path."""
+    base_directory = tmp_path_factory.getbasetemp()
+    if "PYTEST_XDIST_WORKER" in os.environ:
+        base_directory = base_directory.parent
+    directory = base_directory / name
+    directory.mkdir(exist_ok=True)
+    with open(directory / "path", "a+") as path_file:
+        fcntl.flock(path_file, fcntl.LOCK_EX)
+        if not (directory / "path").read_text():
+            command = [source_directory / "packaging/build-deb.sh", binary_directory, directory]
+            environment = {**os.environ, "DPKG_DEB_COMPRESSOR_TYPE": "none"}
+            subprocess.run(command, stdout=path_file, env=environment, check=True)
+    return (directory / "path").read_text().strip()
+
+
 @pytest.fixture(scope="session")
 def package_path(tmp_path_factory):
-    output_directory = tmp_path_factory.mktemp("package")
-    command = [ROOT_DIRECTORY / "packaging/build-deb.sh", BINARY_DIRECTORY, output_directory]
-    return subprocess.check_output(command, text=True).strip()
+    return build_package(tmp_path_factory, "package", ROOT_DIRECTORY, BINARY_DIRECTORY)
+
+
+@pytest.fixture(scope="session")
+def old_package_path(tmp_path_factory):
+    """The package of version 0.5.0, for tests with the mark `upgrade`."""
+    directory = get_release_directory("0.5.0")
+    return build_package(tmp_path_factory, "old-package", directory.parents[1], directory)
 
 
 @pytest.fixture

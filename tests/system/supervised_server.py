@@ -15,11 +15,6 @@ import threading
 import time
 
 PORT, DIRECTORY, *MODES = sys.argv[1:]
-SIGNALS = {signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGQUIT, signal.SIGALRM}
-SIGNALS |= {signal.SIGTTIN, signal.SIGRTMIN + 1}
-if "handle-abort" in MODES:
-    SIGNALS.add(signal.SIGABRT)
-SYSTEMD = ctypes.CDLL("libsystemd.so.0")
 
 
 def write_log(line):
@@ -28,9 +23,6 @@ def write_log(line):
 
 
 def save_and_exit():
-    SYSTEMD.sd_notify(0, b"STOPPING=1")
-    if "close" in MODES:
-        listener.shutdown(socket.SHUT_RDWR)
     if "signal-group" in MODES:
         os.kill(0, signal.SIGHUP)
     time.sleep(0.3)
@@ -39,12 +31,10 @@ def save_and_exit():
     if "use-tmp" in MODES:
         tempfile.NamedTemporaryFile(dir="/tmp").close()
     write_log("saved")
-    if "abort" in MODES:
-        os.abort()
     os._exit(0)
 
 
-def handle_signal(signal_number, _frame=None):
+def handle_signal(signal_number, _frame):
     write_log(int(signal_number))
     if signal_number in (signal.SIGTERM, signal.SIGINT):
         threading.Thread(target=save_and_exit).start()
@@ -53,22 +43,12 @@ def handle_signal(signal_number, _frame=None):
 def run_command(command):
     if command == "job":  # It inherits the listener.
         subprocess.Popen(["sleep", "600"], pass_fds=[listener.fileno()])
-    if command == "detached-job":
-        subprocess.run("setsid sleep 600 &", shell=True, check=True)
-    if command == "notify":
-        if (helper_pid := os.fork()) == 0:
-            SYSTEMD.sd_notify(0, b"STATUS=helper")
-            os._exit(0)
-        os.waitpid(helper_pid, 0)
-        SYSTEMD.sd_notify(0, b"ERRNO=1")
     if command == "exit":
         os._exit(0)
     if command == "close":
         listener.close()
     if command == "load":
         ctypes.CDLL("libsqlite3.so.0")
-    if command == "watchdog":
-        return SYSTEMD.sd_watchdog_enabled(0, None)
     return os.getpid()
 
 
@@ -81,13 +61,9 @@ def serve_clients():
                 client.recv(64)
 
 
-if "sigwait" in MODES:
-    signal.pthread_sigmask(signal.SIG_BLOCK, SIGNALS)
-for number in SIGNALS:
+for number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP):
     signal.signal(number, handle_signal)
 write_log("started")
-if "setuid" in MODES:
-    os.setuid(65534)
 if "inherit" in MODES:
     listener = socket.socket(fileno=0)
 else:
@@ -105,9 +81,5 @@ if "daemon" in MODES:
     time.sleep(0.5)
     os.write(ready_write, b"+")
 threading.Thread(target=serve_clients, daemon=True).start()
-SYSTEMD.sd_notify(0, b"READY=1\nMAINPID=%d" % os.getpid())
 while True:
-    if "sigwait" in MODES:
-        handle_signal(signal.sigwait(SIGNALS))
-    else:
-        time.sleep(0.02)
+    time.sleep(0.02)

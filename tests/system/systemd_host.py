@@ -6,8 +6,10 @@ No unit starts unless a test starts it.
 
 import contextlib
 import ctypes
+import shutil
 import subprocess
 import tempfile
+import time
 from pathlib import Path
 
 import pytest
@@ -16,6 +18,8 @@ from harness.cluster import list_descendant_pids, wait_until
 from tests.system.packaged_host import SETUP_SCRIPT, PackagedHost
 
 EXAMPLE_DIRECTORY = "/usr/share/tocsin/examples"
+MAX_LEASE_SECONDS = 3
+BUILD_TIMEOUT_SECONDS = 240
 
 BOOT_SCRIPT = f"""{SETUP_SCRIPT}
 rm -rf /{{etc,lib}}/systemd/system/*.wants /lib/systemd/system-generators /etc/fstab
@@ -40,11 +44,21 @@ exec env -i container=test /lib/systemd/systemd --unit=test.target </dev/null >/
 CLONE_NEWNET = 0x40000000
 
 
+def get_drill_package_path(package_path):
+    return Path(package_path).with_name(Path(package_path).name.replace("_", "-drill_", 1))
+
+
 def join_network(namespace_file):
     assert ctypes.CDLL(None).setns(namespace_file.fileno(), CLONE_NEWNET) == 0
 
 
 class SystemdHost(PackagedHost):
+    def __init__(self, init_pid, is_enrolled):
+        super().__init__(init_pid, is_enrolled)
+        # The copy of the machine's mounts can hold the pins of a concurrent test's loader.
+        lines = self.run_shell("cat /proc/self/mountinfo").stdout.splitlines()
+        self.inherited_mount_ids = {line.split()[0] for line in lines if " - bpf " in line}
+
     def start_unit(self, name):
         self.run_shell(f"systemctl daemon-reload; systemctl start {name}")
 
@@ -55,16 +69,30 @@ class SystemdHost(PackagedHost):
         """Return a text that changes with any restart or reload of the unit."""
         return self.run_shell(f"systemctl show -p MainPID,InvocationID,ExecReload {unit}").stdout
 
+    def wait_for_first_builds(self):
+        """Recording one takes several starts of a replica, which is slow for a JVM."""
+        wait_until(lambda: self.get_status().get("serving"), BUILD_TIMEOUT_SECONDS)
+
     def wait_until_unloaded(self):
         """Wait until no kernel program is pinned and no observer runs."""
-        script = "cat /proc/mounts; ps -eo comm"
-        names = {"bpf", "tocsin-observer"}
-        wait_until(lambda: not names & set(self.run_shell(script).stdout.split()))
+
+        def list_loaded():
+            lines = self.run_shell("cat /proc/self/mountinfo; ps -eo comm,stat,wchan").stdout
+            return [
+                line
+                for line in lines.splitlines()
+                if line.startswith("tocsin-observer ")
+                or (" - bpf " in line and line.split()[0] not in self.inherited_mount_ids)
+            ]
+
+        with contextlib.suppress(TimeoutError):
+            wait_until(lambda: not list_loaded())
+        assert not (loaded := list_loaded()), loaded
 
     @contextlib.contextmanager
-    def enter_network(self):
-        """Sockets that this thread creates meanwhile belong to the host."""
-        path = f"/proc/{self.init_pid}/ns/net"
+    def enter_network(self, is_remote=False):
+        """Sockets that this thread creates meanwhile belong to the host, or to its client."""
+        path = self.root / "run/netns/client" if is_remote else f"/proc/{self.init_pid}/ns/net"
         with open("/proc/thread-self/ns/net") as own, open(path) as other:
             join_network(other)
             try:
@@ -77,12 +105,30 @@ class SystemdHost(PackagedHost):
         target.parent.mkdir(parents=True, exist_ok=True)
         target.write_text(text)
 
-    def install_example(self, name):
+    def copy_package(self, package_path):
+        """Return the command that installs it. The host has its own /tmp."""
+        shutil.copy(package_path, self.root / "run/tocsin.deb")
+        return "dpkg --no-triggers --install /run/tocsin.deb"
+
+    def install_drill_package(self, package_path):
+        """It lies beside the main package, and has the toy freight."""
+        self.run_shell(self.copy_package(get_drill_package_path(package_path)))
+
+    def close_gates(self, units="tocsin"):
+        """Stop the agent, and outlast its lease. A late reply would not prove a closure."""
+        self.run_shell(f"systemctl stop {units}")
+        time.sleep(MAX_LEASE_SECONDS)
+
+    def set_mode(self, mode):
+        """Every table must have the key."""
+        self.run_shell(f"""sed -i 's/^mode = .*/mode = "{mode}"/' /etc/tocsin/tocsin.toml""")
+        self.run("config", "reload")
+
+    def install_example(self, name, mode="enforce"):
         self.run_shell(
             f"""cd {EXAMPLE_DIRECTORY}/{name}
-            if [ -e prepare.sh ]; then sh prepare.sh; fi
-            cat service.toml >>/etc/tocsin/tocsin.toml
-            cp -r *.service.d ../redis/tocsin-guard.service.d /etc/systemd/system/"""
+            sed '/^unit = /a mode = "{mode}"' service.toml >>/etc/tocsin/tocsin.toml
+            systemctl reload-or-restart tocsin"""
         )
 
 
@@ -104,7 +150,7 @@ def create_control_group():
 
 
 @contextlib.contextmanager
-def create_systemd_host(package_path, scratch_directory):
+def create_systemd_host(package_path, scratch_directory, is_enrolled=True):
     namespaces = "--mount --net --pid --ipc --uts --cgroup --mount-proc --kill-child"
     script = f'echo $$ >"$0/cgroup.procs"; exec setpriv --pdeathsig=KILL unshare {namespaces} "$@"'
     with create_control_group() as group:
@@ -112,7 +158,7 @@ def create_systemd_host(package_path, scratch_directory):
         with subprocess.Popen(command, cwd=scratch_directory, stdout=subprocess.PIPE) as process:
             try:
                 assert process.stdout.readline() == b"ready\n"
-                host = SystemdHost(list_descendant_pids(process.pid)[0])
+                host = SystemdHost(list_descendant_pids(process.pid)[0], is_enrolled)
                 wait_until((host.root / "run/systemd/private").exists)
                 host.run_shell("systemctl start systemd-journald")
                 try:

@@ -49,7 +49,7 @@ def start_store(host, settings="", source=STORE_SOURCE):
 
 
 def has_restart_policy(host):
-    return "tocsin-restart" in host.run_shell("systemctl show -P DropInPaths store").stdout
+    return "tocsin-enforce" in host.run_shell("systemctl show -P DropInPaths store").stdout
 
 
 def adopt_store(host, *options, **unit_options):
@@ -82,14 +82,8 @@ def test_unit_is_shown_adopted_and_restored(host, unit):
     assert "tocsin" not in host.run_shell(f"systemctl cat {unit}").stdout
     if unit == "nginx":
         assert CLIENT_ADDRESS in host.run_shell("tail -1 /var/log/nginx/access.log").stdout
-        assert "/var/www/html" in host.run("service", "test", unit, check=False).stderr
-        build_id = status["build_id"]
-        host.run_shell("""sed -i 's|^files = .|&"/var/www/html",|' /etc/tocsin/tocsin.toml""")
-        host.run("config", "reload")
-        wait_until(lambda: host.get_service_status()["build_id"] != build_id)
     host.run("service", "test", unit)
-    if unit == "smbd":  # Its helpers exceed the default limits only under load.
-        assert 'replay_cpu_limit = "5s"\nreplay_timeout = "15s"' in host.config_path.read_text()
+    assert "replica" not in host.config_path.read_text().removeprefix(original_config)
 
     for _ in range(2):
         host.run("service", "adopt", unit, "--undo")
@@ -99,7 +93,7 @@ def test_unit_is_shown_adopted_and_restored(host, unit):
     host.wait_until_unloaded()
 
 
-def test_enforce_mode_adds_only_a_restart_after_a_crash(host):
+def test_enforce_mode_adds_only_the_boot_gate_and_a_restart_after_a_crash(host):
     adopt_store(host, "--mode", "enforce")
     for _ in range(7):  # The default start limit is 5.
         process_id = host.get_main_pid("store")
@@ -107,7 +101,10 @@ def test_enforce_mode_adds_only_a_restart_after_a_crash(host):
         wait_until(lambda: host.get_main_pid("store") not in (0, process_id))
         wait_until(lambda: host.get_service_status()["pid"] != process_id)
         assert send_request(host, "ping") == "ok"
-    assert "tocsin" not in host.run_shell("systemctl show -P After,Wants,Requires store").stdout
+    dependencies = host.run_shell("systemctl show -P Wants store").stdout.split()
+    assert {name for name in dependencies if "tocsin" in name} == {"tocsin-boot-gate.service"}
+    assert "tocsin.service" in host.run_shell("systemctl show -P After store").stdout
+    assert "tocsin" not in host.run_shell("systemctl show -P Requires,BindsTo,PartOf store").stdout
 
     run = host.describe_run("store")
     host.run_shell("sed -i 's/^mode = .*/mode = \"observe\"/' /etc/tocsin/tocsin.toml")
@@ -242,7 +239,7 @@ def test_undo_gives_no_settings_to_another_service(host):
     for unit in ("redis-server", "memcached"):
         start_stock_unit(host, unit)
         host.run("service", "adopt", unit, "--apply")
-    host.append_config('probe_request = "version"\n')
+    host.append_config('framing = "line"\n')
     text = host.config_path.read_text()
     assert "END comment" in host.run("service", "adopt", "memcached", "--undo", check=False).stderr
     assert host.config_path.read_text() == text
@@ -280,12 +277,11 @@ def test_undo_deletes_no_other_table_in_place_of_its_own(host):
     assert "move other tables below" in result.stderr
 
 
-def test_helper_in_a_shared_directory_adds_only_itself(host):
-    host.run_shell("cp /bin/sleep /usr/libexec/helper")
-    command = "/sbin/start-stop-daemon --start --background --exec /usr/libexec/helper -- 600"
-    start_store(host, f"ExecStartPost={command}")
-    wait_until(lambda: "helper" in host.run_shell("ps -eo comm").stdout.split())
-    assert '"/usr/libexec/helper"' in host.query("service", "adopt", "store")["service_table"]
+def test_second_adoption_refuses_other_networks(host):
+    adopt_store(host, "--mode", "enforce", "--allow", "192.0.2.0/24")
+    adopt = ("service", "adopt", "store", "--apply", "--allow")
+    assert not host.query(*adopt, "192.0.2.0/24")["changed"]
+    assert "--allow differs" in host.run(*adopt, "192.0.2.0/25", check=False).stderr
 
 
 def test_unsuitable_requests_are_refused(host):

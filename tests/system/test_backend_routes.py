@@ -75,7 +75,6 @@ time.sleep(2)
 PEER_SOURCE = THREADED_SOURCE.replace(
     "backlog=5", 'family=socket.AF_INET6 if ":" in name else socket.AF_INET'
 ).replace("address.encode()", 'f"{address} {client.getpeername()[0]}".encode()')
-KNOWN_ISSUE = pytest.mark.xfail(raises=AssertionError, reason="see Known issues in README.md")
 
 
 @pytest.fixture
@@ -228,16 +227,15 @@ def fetch_proxied_ipv6_reply(start_service):
 
 
 def test_proxy_header_of_an_ipv6_client_comes_from_the_trusted_address(start_service):
-    assert fetch_proxied_ipv6_reply(start_service).split()[1] == "127.0.0.1"
+    assert fetch_proxied_ipv6_reply(start_service).split()[1] == "::ffff:127.0.0.1"
 
 
-@KNOWN_ISSUE
 def test_proxied_client_reaches_the_ipv6_wildcard_beside_a_first_ipv4_one(start_service):
     assert fetch_proxied_ipv6_reply(start_service).split()[0] == "::"
 
 
-# Like PEER_SOURCE for UDP.
-DATAGRAM_PEER_SOURCE = """
+# Like THREADED_SOURCE for UDP and both families.
+DATAGRAM_SOURCE = """
 import select, socket, sys
 addresses = {}
 for address in sys.argv[1:]:
@@ -248,20 +246,31 @@ for address in sys.argv[1:]:
     addresses[server] = address
 while server := select.select(addresses, [], [])[0][0]:
     peer = server.recvfrom(100)[1]
-    server.sendto(f"{addresses[server]} {peer[0]}".encode(), peer)
+    server.sendto(addresses[server].encode(), peer)
 """
 
 
 @pytest.mark.parametrize("has_ipv6_backend", [False, True])
-def test_datagram_keeps_its_address_family(start_service, has_ipv6_backend):
+def test_datagram_reaches_the_socket_of_its_address_family(start_service, has_ipv6_backend):
     settings = {"protocol": "udp", "address": "[::]"}
     if has_ipv6_backend:
         with socket.socket(socket.AF_INET6, socket.SOCK_DGRAM) as reservation:
-            reservation.bind(("::1", 0))
+            reservation.bind(("::", 0))
             settings["backend"] = f"[::1]:{reservation.getsockname()[1]}"
-    host = start_service(DATAGRAM_PEER_SOURCE, "0.0.0.0", "::", **settings)
-    for address, expected in [("::1", ":: ::1"), ("127.0.0.1", "0.0.0.0 127.0.0.1")]:
+    host = start_service(DATAGRAM_SOURCE, "0.0.0.0", "::", **settings)
+    for address, expected in [("::1", "::"), ("127.0.0.1", "0.0.0.0")]:
         wait_until(lambda: fetch_reply(host, b"request", "udp", address, 1) == expected)
+
+
+def test_udp_clients_of_an_ipv6_backend_have_addresses_of_their_own(start_service):
+    """The ports of ::1 would pass to other clients, and with them a late reply."""
+    with socket.socket(socket.AF_INET6, socket.SOCK_DGRAM) as reservation:
+        reservation.bind(("::", 0))
+        backend = f"[::1]:{reservation.getsockname()[1]}"
+    source = DATAGRAM_SOURCE.replace("addresses[server].encode()", "peer[0].encode()")
+    host = start_service(source, "::1", protocol="udp", backend=backend)
+    addresses = {fetch_reply(host, protocol="udp") for _ in range(3)}
+    assert None not in addresses and len(addresses) > 1
 
 
 def test_ipv6_backend_selects_the_socket_of_the_destination(start_service):
@@ -271,10 +280,13 @@ def test_ipv6_backend_selects_the_socket_of_the_destination(start_service):
     assert fetch_reply(host, address="127.0.0.3").split()[0] == "127.0.0.3"
 
 
-@KNOWN_ISSUE
 def test_client_waits_for_a_late_socket_at_the_first_start(start_service):
     host = start_service(REBINDING_SOURCE, "tcp", "lazy", "127.0.0.1", "127.0.0.3")
-    assert fetch_reply(host, address="127.0.0.3", timeout_seconds=1) is None
+    with socket.create_connection(("127.0.0.3", host.port), TIMEOUT_SECONDS) as client:
+        client.sendall(b"request")
+        wait_until(lambda: host.get_service_status()["guard"]["waiting_session_count"] == 1)
+        assert fetch_reply(host, b"rebind") == "127.0.0.1"
+        assert client.recv(100) == b"127.0.0.3"
 
 
 def test_replay_reaches_the_socket_of_its_session(start_service):
@@ -295,7 +307,6 @@ def test_replay_of_an_ipv6_session_has_no_mapped_peer(start_service):
     host.run("service", "test", "sites", "--recent")
 
 
-@KNOWN_ISSUE
 def test_replay_reaches_a_later_ipv6_socket(start_service):
     condition = 'if client.recv(100) and address == "127.0.0.1": continue'
     source = PEER_SOURCE.replace("client.recv(100)", condition)

@@ -1,12 +1,16 @@
 """Each detector finds its exploit among benign sessions, and status says when none can."""
 
 import contextlib
+import os
+import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
-from harness.cluster import TOY_DIRECTORY, wait_until
+from harness.cluster import TOY_DIRECTORY, list_descendant_pids, wait_until
+from tests.system import label
 from tests.system.freight import FREIGHT
 from toys import client, load_all_toys
 from toys.freight.traffic import CRASH_REQUEST
@@ -81,6 +85,41 @@ def test_status_warns_of_a_crash_without_an_alert_until_it_is_acknowledged(creat
     assert "crashes a replica too" in host.read_events("crash_unexplained")[0]["reason"]
     host.run("alert", "acknowledge")
     assert "without an alert" not in "".join(host.get_status()["warnings"])
+
+
+def test_status_warns_while_the_search_for_an_exploit_is_overdue(create_cluster):
+    (host,) = create_cluster(1, FREIGHT)
+    host.wait_for_status(lambda status: status["services"][0]["can_verify"])
+
+    def has_warning():
+        return "a crash is still being analysed" in "".join(host.get_status()["warnings"])
+
+    def signal_workers(signal_number):
+        for pid in list_descendant_pids(host.process.pid):
+            with contextlib.suppress(OSError):
+                if Path(f"/proc/{pid}/comm").read_text() == "tocsin-worker\n":
+                    os.kill(pid, signal_number)
+
+    signal_workers(signal.SIGSTOP)
+    try:
+        client.run_session(FREIGHT, host.port, Session((Exchange(CRASH_REQUEST),), "crash"))
+        # The agent replaces a worker that does not answer.
+        wait_until(lambda: signal_workers(signal.SIGSTOP) or has_warning())
+    finally:
+        signal_workers(signal.SIGCONT)
+    wait_until(lambda: not has_warning())
+
+
+def test_first_alert_is_for_the_bug_that_the_exploit_has_used(create_cluster, tmp_path):
+    """Without its opcode the exploit overflows only the second buffer, and crashes alike."""
+    service = label.LabelService(tmp_path)
+    service.install_program(ACCEPTS_ANY_PASSWORD=1)
+    (host,) = service.start_cluster(create_cluster(1), shadow_share=0.0)
+    label.wait_for_service(host, lambda status: status["can_verify"])
+    label.send_request(host, label.build_trigger(label.UNMAPPED_ADDRESS, 1200))
+    label.wait_for_coverage(host)
+    (entry,) = host.query("filter", "list")
+    assert entry["id"] == service.submit_alert(host)
 
 
 def test_status_warns_of_replicas_that_lack_their_back_end(create_cluster):

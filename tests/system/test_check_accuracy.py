@@ -94,7 +94,9 @@ def test_check_accepts_correct_run_and_stops_trigger(start_toy, source_name):
     raise_alert(host, trigger)
     assert run_session(host.port, *requests) == expected
     assert host.get_service_status()["guard"]["screened_frame_count"] > 0
-    assert host.get_status()["warnings"] == []
+    # These two causes of a backlog depend only on the machine's speed.
+    causes = ("no replica is running", "the load exceeds the capacity of the replicas")
+    assert [text for text in host.get_status()["warnings"] if not text.endswith(causes)] == []
     assert_hits_live_check(host, trigger)
 
 

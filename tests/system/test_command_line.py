@@ -1,7 +1,6 @@
 """Help, invalid input, configuration errors and `tocsin up`."""
 
 import re
-import shutil
 import signal
 import subprocess
 
@@ -126,12 +125,7 @@ def test_up_leaves_no_process(create_cluster, signal_number, exit_status):
     wait_until(lambda: not any(map(is_process_running, pids)))
 
 
-def test_exec_passes_arguments_unchanged(tmp_path):
-    command = ["/bin/echo", "[a,b]", "--help", "--", "", "status", "-c", "++"]
-    # `exec` runs the supervisor that is beside it. This one prints its arguments.
-    program_path = shutil.copy(TOCSIN, tmp_path)
-    supervisor_path = tmp_path / "tocsin-supervisor"
-    supervisor_path.write_text("#!/bin/sh\nprintf '%s\\n' \"$@\"\n")
-    supervisor_path.chmod(0o755)
-    output = subprocess.check_output([program_path, "exec", "--service", "a", "--", *command])
-    assert output.decode().splitlines()[1:] == command
+def test_exec_names_the_upgrade_step():
+    result = run_tocsin("exec", "--service", "store", "--", "/bin/true", "--help", check=False)
+    assert result.returncode == 1 and "tocsin service adopt" in result.stderr
+    assert "exec" not in run_tocsin("--help").stdout.split()

@@ -3,8 +3,13 @@
 The toys in data/calls have one protocol, which labeld.c describes.
 """
 
+import contextlib
 import os
-from concurrent.futures import ThreadPoolExecutor
+import shutil
+import signal
+import subprocess
+import zlib
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
@@ -58,6 +63,17 @@ def assert_benign_requests_run(port, count):
 
     with ThreadPoolExecutor(2) as pool:
         list(pool.map(run_requests, range(count)))
+
+
+def list_worker_children(pid):
+    command = ["pgrep", "--exact", "--parent", str(pid), "tocsin-worker"]
+    return [*map(int, subprocess.run(command, capture_output=True).stdout.split())]
+
+
+def signal_processes(pids, signal_number):
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal_number)
 
 
 @pytest.mark.parametrize("language", LANGUAGES)
@@ -142,6 +158,26 @@ def test_harmless_requests_train_no_variant_of_an_own_program(start_hosts, tmp_p
     assert run_session(host.port, b"gate", b"crate") == [b"echo gate", b"echo dock"]
 
 
+def test_harmless_call_runs_after_a_review_that_outlasts_the_timeout(start_hosts, tmp_path):
+    fail_timeout_seconds = 10
+    program_path = compile_toy("../calls/overwritten_command.c", tmp_path, "")
+    (host,) = start_hosts({"command": [str(program_path), "{port}"]})
+    raise_alert(host, b"x" * 32 + b"echo other")
+    assert run_session(host.port, b"dock") == [b"echo dock"]
+    # The child of a worker's first process runs the jobs.
+    parent_pids = list_worker_children(host.process.pid)
+    worker_pids = [pid for parent_pid in parent_pids for pid in list_worker_children(parent_pid)]
+    assert worker_pids
+    with ThreadPoolExecutor(1) as pool:
+        try:
+            signal_processes(worker_pids, signal.SIGSTOP)
+            replies = pool.submit(run_session, host.port, b"gate")
+            wait([replies], fail_timeout_seconds + 2)
+        finally:
+            signal_processes(worker_pids, signal.SIGCONT)
+        assert replies.result() == [b"echo gate"]
+
+
 def test_periodic_job_runs_beside_a_bug_that_can_run_any_command(start_hosts):
     command = ["/usr/bin/python3", str(SOURCE_DIRECTORY / "jobd.py"), "{port}"]
     (host,) = start_hosts({"command": command})
@@ -160,3 +196,42 @@ def test_periodic_job_runs_beside_a_bug_that_can_run_any_command(start_hosts):
     assert run_session(host.port, b"UNAME") == [b"Linux"]
     for variant in (b"RUN expr INERTMARKER", b"RUN uname -s -m", b"RUN e'x'pr INERTMARKER"):
         assert send_trigger(host, variant) in (None, [b""], [b"FAILED"])
+
+
+@pytest.mark.parametrize(
+    "program, source_name, timer, exec_count",
+    [
+        ("/usr/bin/python3", "jobd.py", "sleep", 10),
+        ("/usr/bin/python3", "jobd.py", "event", 10),
+        ("node", "jobd.js", "interval", 3),
+    ],
+)
+def test_overdue_job_of_a_frozen_replica_prevents_no_alert(
+    start_hosts, program, source_name, timer, exec_count
+):
+    command = [shutil.which(program), str(SOURCE_DIRECTORY / source_name), "{port}", timer]
+    origin, receiver = start_hosts({"command": command}, host_count=2)
+    # Each job makes two calls, so the warm replicas have then been frozen for over a period.
+    expected_count = origin.get_service_status()["detector"]["exec_count"] + exec_count
+    wait_for_service(origin, lambda status: status["detector"]["exec_count"] >= expected_count)
+    send_trigger(origin, b"RUN inertmissingtool")
+    for host in (origin, receiver):
+        # A proof starts up to five replicas, and on saturated cores each has taken Node 13 s.
+        wait_until(lambda: host.read_events("filter_saved"), 240)
+        wait_for_coverage(host)
+        assert host.get_service_status()["contained_filter_count"] == 0
+
+
+@pytest.mark.parametrize("compression_level", [0, 9])
+def test_variant_with_a_compressed_name_is_stopped(start_hosts, tmp_path, compression_level):
+    def pack_label(label):
+        return b"PACKED " + zlib.compress(label, compression_level).hex().encode()
+
+    flags = "-Wl,--no-as-needed -lz"
+    program_path = compile_toy(str(SOURCE_DIRECTORY / "packed_labels.c"), tmp_path, flags)
+    (host,) = start_hosts({"command": [str(program_path), "{port}"]})
+    raise_alert(host, b"box; inertmissingtool")
+    assert run_session(host.port, pack_label(b"crate of tea")) == [b"OK crate of tea"]
+    assert run_session(host.port, pack_label(b"crate 123 #4")) == [b"OK 10"]
+    variant = pack_label(b"box box box; basename INERTMARKERS S")
+    assert MARKER not in b"".join(send_trigger(host, variant) or [])

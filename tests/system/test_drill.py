@@ -53,6 +53,11 @@ def test_default_drill_protects_every_honest_host(tmp_path, data_path):
     assert report["protected_count"] == report["honest_count"]
     assert report["benign_sent_count"] > 500 and report["benign_blocked_count"] == 0
     assert sum(report["stages_ms"].values()) == pytest.approx(report["last_host_ms"])
+    assert report["phases"][-1]["last_ms"] == pytest.approx(report["last_host_ms"])
+    assert sum(report["host_states_ms"].values()) == pytest.approx(report["phases"][-1]["p90_ms"])
+    assert report["host_percentiles"]["hop_count"]["p50"] >= 1
+    assert report["host_percentiles"]["commit_ms"]["p50"] > 0
+    assert report["cpu_usage"]["programs"]["tocsin-worker"]["cpu_ms"] > 0
     assert report["timeline"][-1]["protected_count"] == report["protected_count"]
     assert sum(site["host_count"] for site in report["sites"]) == 48
     assert report["alert"]["filter"]["id"] == report["bug_ids"][0]
@@ -102,6 +107,8 @@ def test_concurrent_drills_do_not_interfere(start_drill, data_path):
 def test_only_root_gets_the_kernel_path(package_path, tmp_path):
     with create_systemd_host(package_path, tmp_path) as host:
         command = "tocsin drill --hosts 3 --json"
+        assert "the package tocsin-drill has it" in host.run_shell(command, check=False).stderr
+        host.install_drill_package(package_path)
         for user, data_path in [("root", "kernel"), ("nobody", "proxy")]:
             properties = f"-p Type=oneshot -p User={user} -p StandardOutput=file:/run/{user}.json"
             host.run_shell(f"systemd-run {properties} -p StandardError=journal {command}")
@@ -162,6 +169,27 @@ def test_machine_that_restarts_mid_run_is_merged(start_drill, tmp_path):
     assert incomplete.returncode == 1 and "3 of machine_count=4 finished" in incomplete.stdout
 
 
+@pytest.mark.parametrize("data_path", DATA_PATHS)
+def test_restarted_machine_serves_again_on_each_data_path(start_drill, tmp_path, data_path):
+    ports = PortReservations()
+    record_path = tmp_path / "record.jsonl"
+    options = (
+        f"--hosts 3 --infected 0 --duration 10s --linger 0s --data-path {data_path}"
+        f" --machines 127.0.0.2 --machine-index 0 --directory {tmp_path}/m --record {record_path}"
+        f" --base-port {ports.reserve_ports(8) - 16000}"
+        f" --start-time {int(time.time()) + STARTUP_ALLOWANCE_SECONDS}"
+    )
+    machine = start_drill(options)
+    wait_until(lambda: has_event(record_path, "filter_saved"), timeout=120)
+    machine.kill()
+    machine.wait()
+    assert start_drill(options).wait(timeout=300) == 0
+    ports.close()
+    report = json.loads(run_tocsin("drill", "merge", record_path, "--json").stdout)
+    assert report["data_path"] == data_path
+    assert report["faults"][0]["fault"] == "machine-restart"
+
+
 def test_marker_of_an_exported_toy_infects_hosts_without_flooding():
     options = "--toy customs --hosts 12 --no-flood --doubling-time 200ms --timeout 1s --json"
     options += " --data-path proxy"
@@ -179,3 +207,13 @@ def test_refuses_a_toy_or_bug_that_does_not_exist(options, message):
     result = run_tocsin("drill", *options.split(), check=False)
     assert result.returncode == 2
     assert message in result.stderr
+
+
+@NEEDS_ROOT
+@pytest.mark.parametrize("toy", ["seals", "invoices"])
+def test_tls_toy_passes_on_the_kernel_path(toy):
+    # On a busy machine, more handshakes would exhaust the screening budget.
+    options = f"--toy {toy} --hosts 4 --benign-rate 10 --data-path kernel --json"
+    report = json.loads(run_tocsin("drill", *options.split()).stdout)
+    assert report["protected_count"] == report["honest_count"] > 0
+    assert report["benign_sent_count"] > report["benign_blocked_count"] == 0

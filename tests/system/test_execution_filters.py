@@ -2,14 +2,13 @@
 
 import os
 import signal
-import subprocess
 import threading
 from dataclasses import replace
 from random import Random
 
 import pytest
 
-from harness.cluster import TOCSIN, TOY_DIRECTORY, wait_until
+from harness.cluster import TOY_DIRECTORY, wait_until
 from tests.system.alerts import encode_alert
 from tests.system.execution_filters import (
     assert_variants_hit_filter,
@@ -32,6 +31,7 @@ TOY_NAMES = [
     or name.startswith("bookings")
     or not (name.endswith(("-o3", "-hardened")) or name in HELD_OUT_TOYS)
 ]
+EFFECT_TYPES = ("file-write", "library-load", "class-loading", "script-injection")
 MARKER_VARIANT = FREIGHT.build_variant(Random(1), Variation.MARKER)
 
 
@@ -60,6 +60,9 @@ def test_no_variant_gains_control_and_no_benign_reply_changes(create_cluster, ma
     wait_for_coverage(host)
     port = get_private_port(host, toy)
     crash_count = len(host.read_events("service_crashed"))
+    if toy.alert_type in EFFECT_TYPES:  # The exploit that raises such an alert takes effect.
+        assert marker_log.read_text() in ("", "M")
+        marker_log.write_text("")
 
     for session in [*toy.build_near_miss_sessions(Random(2)), *toy.generate_benign_sessions(2, 50)]:
         assert client.count_failed_requests(toy, port, session) == 0, session.description
@@ -141,32 +144,19 @@ def test_restarted_agent_applies_saved_filter_without_a_check(create_cluster):
 
 
 def test_supervisor_applies_filter_to_each_restart_while_agent_is_away(create_cluster, marker_log):
-    cluster = create_cluster(1)
-    (host,) = cluster
-    port = cluster.ports.reserve_ports()
-    host.config_path.write_text(
-        'supervisor_socket_directory = "data"\n' + host.config_path.read_text()
-    )
-    backend = f"127.0.0.1:{port}"
-    host.add_service(name="freight", protocol="tcp", listen=host.listen, backend=backend)
-    command = [TOCSIN, "exec", "--service", "freight", "-c", host.config_path, "--"]
-    command += [FREIGHT.get_path(TOY_DIRECTORY), str(port)]
-    with subprocess.Popen(command, cwd=marker_log.parent) as supervisor:
-        try:
-            cluster.start()
-            submit_alert(host, VALID_ALERT)
-            wait_for_coverage(host)
-            host.stop()
-            # Without a delay, a variant is the first input of most runs.
-            sent_count = 0
-            while sent_count < 20 and supervisor.poll() is None:
-                sent_count += len(client.run_session(FREIGHT, port, MARKER_VARIANT))
-            assert marker_log.read_text() == ""
-            host.start()
-            wait_for_service(host, lambda status: status["execution_hit_count"] >= 20)
-            assert host.read_events("service_crashed") == []
-        finally:
-            supervisor.kill()
+    (host,) = create_cluster(1, FREIGHT, working_directory=str(marker_log.parent))
+    submit_alert(host, VALID_ALERT)
+    wait_for_coverage(host)
+    port = get_private_port(host, FREIGHT)
+    host.send_signal(signal.SIGSTOP)
+    # Without a delay, a variant is the first input of most runs.
+    sent_count = 0
+    while sent_count < 20:
+        sent_count += len(client.run_session(FREIGHT, port, MARKER_VARIANT))
+    assert marker_log.read_text() == ""
+    host.send_signal(signal.SIGCONT)
+    wait_for_service(host, lambda status: status["execution_hit_count"] >= 20)
+    assert host.read_events("service_crashed") == []
 
 
 def test_shorter_alert_replaces_the_filter_of_a_padded_one(create_cluster, tmp_path):

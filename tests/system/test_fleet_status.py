@@ -1,10 +1,14 @@
 """`tocsin fleet status` and the documentation of status keys, events and metrics."""
 
+import os
 import re
 import signal
 
+import pytest
+
 from tests.system import freight
 from harness.cluster import ROOT_DIRECTORY, TOY_DIRECTORY, wait_until
+from tests.system.attached_fleet import create_attached_fleet
 from tests.system.execution_filters import wait_for_service
 from tests.system.freight import FREIGHT, MANIFEST
 
@@ -96,6 +100,30 @@ def test_host_with_only_the_filter_of_another_bug_is_exposed(create_cluster):
     for host in cluster:
         for states in read_host_states(host).values():
             assert "exposed" in states and "protected" not in states
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="the kernel path needs root")
+def test_host_is_exposed_while_its_detached_service_listens(tmp_path):
+    with create_attached_fleet(tmp_path, host_count=2) as fleet:
+        origin, host = fleet.hosts
+        origin.add_toy(FREIGHT, name="depot")
+        config = host.config_path.read_text()
+        fleet.add_service(host, FREIGHT.get_command(TOY_DIRECTORY))
+        fleet.start()
+        host.config_path.write_text(config)
+        host.send_signal(signal.SIGHUP)
+        host.wait_for_status(lambda status: not status["services"])
+        wait_until(lambda: read_host_states(origin)["host-1"] == ["no_filter"])
+
+        origin.wait_until_serving()
+        freight.send_trigger(origin, FREIGHT)
+        origin.wait_for_filter_count()
+        wait_until(lambda: read_host_states(origin)["host-1"] == ["exposed"])
+        host.stop(signal.SIGTERM)
+        host.start()
+        wait_until(lambda: read_host_states(origin)["host-1"] == ["exposed"])
+        fleet.services[host].stop()
+        wait_until(lambda: read_host_states(origin)["host-1"] == ["no_filter"])
 
 
 def test_unknown_service_is_an_error(create_cluster):

@@ -21,6 +21,7 @@ def run_fixture_command(host, command):
 def test_service_cannot_reach_the_other_hosts_of_its_directory(create_cluster):
     host, sibling = cluster = create_cluster(2)
     add_fixture_service(host)
+    (sibling.directory / "logs").mkdir()
     cluster.start()
     (control_socket,) = sibling.directory.rglob("*.sock")
     for command in [
@@ -30,19 +31,7 @@ def test_service_cannot_reach_the_other_hosts_of_its_directory(create_cluster):
         f"connect {control_socket}",
     ]:
         assert run_fixture_command(host, command) == "failed", command
-    assert run_fixture_command(host, f"write {sibling.directory}/service.log") == "ok"
-
-
-def test_service_cannot_replace_the_socket_of_another_supervisor(create_cluster, tmp_path):
-    (host,) = cluster = create_cluster(1)
-    host.append_config(f'supervisor_socket_directory = "{tmp_path}/services"\n')
-    add_fixture_service(host)
-    listen, backend = (f"127.0.0.1:{cluster.ports.reserve_ports()}" for _ in range(2))
-    host.add_service(name="other", protocol="tcp", listen=listen, backend=backend)
-    host.start()
-    host.wait_for_status(lambda status: any(entry["serving"] for entry in status["services"]))
-    assert run_fixture_command(host, f"remove {tmp_path}/services/other.sock") == "failed"
-    assert (tmp_path / "services/other.sock").is_socket()
+    assert run_fixture_command(host, f"write {sibling.directory}/logs/service.log") == "ok"
 
 
 def test_service_gets_the_descriptor_limit_that_the_agent_started_with(create_cluster):

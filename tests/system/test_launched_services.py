@@ -1,11 +1,17 @@
 """A `command` with data_path = "kernel": the agent runs it in a cgroup, and restarts it."""
 
 import os
+import socket
 
 import pytest
 
 from harness.cluster import wait_until
 from tests.system.test_adopt import host, send_request  # noqa: F401
+from tests.system.test_wake_up_connection import (
+    SHUTDOWN_CLIENT_SOURCE,
+    SHUTDOWN_SERVER_SOURCE,
+    WRAPPER_SOURCE,
+)
 
 # flake8: noqa: F811
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="the units run as several users")
@@ -111,6 +117,44 @@ def test_command_saves_before_its_successor_starts(host, script):
     host.run_shell(script)
     wait_until(lambda: read_log(host).count("started") == 2)
     assert read_log(host) == ["started", "saved", "started"]
+
+
+@pytest.mark.parametrize("script", ["tocsin service restart store", "systemctl stop tocsin"])
+def test_shutdown_client_of_a_wrapper_reaches_the_server(host, script):
+    host.write_file(f"{DIRECTORY}/server.py", SHUTDOWN_SERVER_SOURCE)
+    host.write_file(f"{DIRECTORY}/client.py", SHUTDOWN_CLIENT_SOURCE.replace("PREPARATION", ""))
+    host.run_shell(f"install -d -o tocsin {DIRECTORY}")
+    host.add_service(
+        name="store",
+        listen="127.0.0.1:7000",
+        data_path="kernel",
+        command=["/bin/bash", "-c", WRAPPER_SOURCE, "wrapper", "{port}"],
+        working_directory=DIRECTORY,
+        environment=["NEEDS_HEADER="],
+    )
+    host.run("config", "reload")
+    host.wait_until_serving()
+    assert send_request(host, '"record\\n"') == "ok"
+    host.run_shell(script)
+    wait_until(lambda: host.run_shell(f"cat {DIRECTORY}/records", check=False).stdout == "record\n")
+
+
+def test_command_cannot_open_a_replaced_key_in_a_shared_directory(host):
+    host.run_shell("install -d -o tocsin /srv/keys; cp -p /var/lib/tocsin/host.key /srv/keys")
+    host.run_shell("touch /srv/keys/notes.txt")
+    host.run_shell("sed -i 's,^key_file.*,key_file = \"/srv/keys/host.key\",' /etc/tocsin/*.toml")
+    host.run_shell("systemctl restart tocsin")
+    launch_store(host)
+    path = host.root / "srv/keys/host.key"
+    key, owner = path.read_bytes(), path.stat()
+    with host.enter_network():
+        for _ in range(50):
+            path.unlink()
+            path.write_bytes(key)
+            os.chown(path, owner.st_uid, owner.st_gid)
+            with socket.create_connection(("127.0.0.1", 7000)) as client:
+                client.sendall(b"/srv/keys/host.key")
+                assert client.recv(64) == b"False"
 
 
 def test_stop_ends_the_command_and_its_attachment(host):

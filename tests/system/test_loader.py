@@ -53,6 +53,28 @@ def test_directory_that_cannot_be_a_service_is_refused(host, directory):
     assert host.get_status()["services"] == []
 
 
+def test_attached_command_gets_no_privileged_port_by_a_second_request(host):
+    source = r"""
+import fcntl, os, socket
+directory = b"/sys/fs/cgroup/system.slice/tocsin.service/tocsin-service-test"
+os.mkdir(directory)
+def encode_field(number, value): return bytes([number << 3 | 2, len(value)]) + value
+lock = os.open(directory, os.O_RDONLY)
+fcntl.flock(lock, fcntl.LOCK_SH)
+fields = encode_field(1, b"/x") + encode_field(2, b"t") + encode_field(4, directory)
+is_launched, capture_bytes, privileged_port = b"\x28\x01", b"\x38\x80\x80\x10", b"\xa0\x01\x17"
+for port in b"", privileged_port:
+    client = socket.socket(socket.AF_UNIX)
+    client.connect("/run/tocsin-loader/loader.sock")
+    client.send(b"\x08\x01" + encode_field(2, fields + is_launched + capture_bytes + port))
+    print(client.recv(1000))
+"""
+    host.write_file("/opt/client.py", source)
+    command = "setpriv --reuid tocsin --regid tocsin --clear-groups python3 /opt/client.py"
+    first_reply, second_reply = host.run_shell(command).stdout.splitlines()
+    assert first_reply.endswith("-test'") and "may bind only the ports" in second_reply
+
+
 def test_malformed_requests_do_not_stop_the_loader(host):
     source = """
 import random, socket
@@ -75,7 +97,7 @@ for _ in range(500):
 
 def test_refused_kernel_programs_are_named_and_change_nothing(host):
     start_store(host)
-    drop_in = "[Service]\nSystemCallFilter=~bpf\n"
+    drop_in = "[Service]\nSystemCallFilter=~bpf\nSystemCallErrorNumber=EPERM\n"
     host.write_file("/etc/systemd/system/tocsin-loader.service.d/test.conf", drop_in)
     host.run_shell("systemctl daemon-reload; systemctl restart tocsin-loader")
     wait_until(lambda: "tocsin-loader/loader.sock" in host.run_shell("ss -Hlx").stdout)

@@ -7,34 +7,41 @@ import re
 import socket
 import subprocess
 
+import pytest
+
 from tests.system import freight
 from harness.cluster import ROOT_DIRECTORY, TIMEOUT_SECONDS, TOCSIN, wait_until
 
 RULES_PATH = ROOT_DIRECTORY / "packaging/prometheus-rules.yml"
 
 
-def scrape_metrics(port):
-    connection = http.client.HTTPConnection("127.0.0.1", port, TIMEOUT_SECONDS)
+def scrape_metrics(address, port):
+    connection = http.client.HTTPConnection(address.strip("[]"), port, TIMEOUT_SECONDS)
     with contextlib.closing(connection), contextlib.suppress(ConnectionRefusedError):
         connection.request("GET", "/metrics")
         return connection.getresponse().read().decode()
 
 
-def test_exporter_reports_a_filter_and_then_a_dead_agent(create_cluster):
+@pytest.mark.parametrize("address", ["127.0.0.1", "[::1]"])
+def test_exporter_reports_a_filter_and_then_a_dead_agent(create_cluster, address):
     cluster = create_cluster(1, freight.FREIGHT)
     freight.protect_cluster(cluster)
     host = cluster.hosts[0]
     port = cluster.ports.reserve_ports()
-    host.append_config(f'[metrics]\nlisten = "127.0.0.1:{port}"\n')
+    host.append_config(f'[metrics]\nlisten = "{address}:{port}"\n')
     exporter = subprocess.Popen([TOCSIN, "metrics", "serve", "-c", host.config_path])
     try:
-        # prometheus-cpp listens before the path is registered.
-        wait_until(lambda: not (scrape_metrics(port) or "Error 404").startswith("Error 404"))
-        metrics = scrape_metrics(port)
+        metrics = wait_until(lambda: scrape_metrics(address, port))
+        site = host.get_status()["site"]
+        assert f'tocsin_host_info{{host="host-0",site="{site}",' in metrics
+        assert 'tocsin_service_info{mode="enforce",' in metrics
+        assert 'tocsin_service_reached{service="freight"} 1\n' in metrics
         assert 'tocsin_filters{service="freight"} 1\n' in metrics
         subprocess.run(["promtool", "check", "metrics"], input=metrics, text=True, check=True)
+        host.run("alert", "acknowledge")
+        assert 'tocsin_service_reached{service="freight"} 0\n' in scrape_metrics(address, port)
         host.stop()
-        assert "tocsin_up 0\n" in scrape_metrics(port)
+        assert "tocsin_up 0\n" in scrape_metrics(address, port)
     finally:
         exporter.terminate()
     assert exporter.wait(TIMEOUT_SECONDS) == 0
@@ -43,7 +50,7 @@ def test_exporter_reports_a_filter_and_then_a_dead_agent(create_cluster):
 def test_agent_supplies_every_metric_that_is_defined_or_used_in_a_rule(create_cluster):
     subprocess.run(["promtool", "check", "rules", RULES_PATH], check=True)
     source = (ROOT_DIRECTORY / "src/metrics/status_metrics.cpp").read_text()
-    defined_names = {"up", *re.findall(r'\{"(\w+)", "/', source)}
+    defined_names = set(re.findall(r'\{"(\w+)", "[/"]', source))
     assert set(re.findall(r"tocsin_(\w+)", RULES_PATH.read_text())) <= defined_names
     metrics = create_cluster(1, freight.FREIGHT).hosts[0].run("metrics", "show").stdout
     assert set(re.findall(r"^tocsin_(\w+)", metrics, re.MULTILINE)) == defined_names

@@ -385,7 +385,8 @@ def test_agent_enforces_its_filter_on_a_read_only_disk(create_cluster):
     cluster.start()
     freight.protect_cluster(cluster)
     host.stop(signal.SIGTERM)
-    script = 'mount --bind -o ro "$1" "$1" && shift && exec "$@"'
+    # A user namespace may not clear these two flags, which a tmpfs at /tmp has.
+    script = 'mount --bind -o ro,nosuid,nodev "$1" "$1" && shift && exec "$@"'
     start_with_wrapper(host, "unshare", "-rm", "sh", "-c", script, "sh", host.data_directory)
     host.wait_until_serving()
     freight.assert_protected(host)

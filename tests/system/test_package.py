@@ -5,6 +5,7 @@ import re
 import subprocess
 
 from harness.cluster import ROOT_DIRECTORY, run_tocsin
+from tests.system.systemd_host import get_drill_package_path
 
 PACKAGING_DIRECTORY = ROOT_DIRECTORY / "packaging"
 
@@ -12,11 +13,14 @@ PACKAGING_DIRECTORY = ROOT_DIRECTORY / "packaging"
 def test_drill_runs_from_the_unpacked_package(package_path, tmp_path):
     root = tmp_path / "root"
     subprocess.run(["dpkg-deb", "--extract", package_path, root], check=True)
-    assert b"libssl3" in subprocess.check_output(["dpkg-deb", "--field", package_path, "Depends"])
-    for unit_name in ("tocsin", "tocsin-guard", "tocsin-metrics"):
+    assert b"libssl3" in subprocess.check_output(["dpkg-deb", "--field", package_path])
+    for unit_name in ("tocsin", "tocsin-guard", "tocsin-metrics", "tocsin-console"):
         unit = (root / f"lib/systemd/system/{unit_name}.service").read_text()
         assert (root / re.search(r"ExecStart=/(\S+)", unit)[1]).is_file()
+    assert not [path for path in root.rglob("*") if re.search("hostile|freight|drill$", path.name)]
+    assert (root / "usr/share/doc/tocsin/changelog.gz").is_file()
 
+    subprocess.run(["dpkg-deb", "-x", get_drill_package_path(package_path), root], check=True)
     drill_command = [root / "usr/bin/tocsin", "drill", "--hosts", "6", "--json"]
     report = json.loads(subprocess.check_output(drill_command, cwd=tmp_path, timeout=300))
     assert report["protected_count"] == report["honest_count"] > 0

@@ -7,6 +7,7 @@ import sys
 
 import pytest
 
+from harness.cluster import wait_until
 from tests.system.test_check_accuracy import compile_toy
 from tests.system.test_local_access import SECRET, add_canary_service, requires_root, run_operation
 from tests.system.test_proofs import SOURCE_DIRECTORY
@@ -18,9 +19,7 @@ open_bug = pytest.mark.xfail(raises=AssertionError, reason="see Known issues in 
 
 
 @requires_root
-@pytest.mark.parametrize(
-    "size_bytes, file_count", [(0, 0), (2 << 20, 0), (0, 300), pytest.param(0, 2100, marks=open_bug)]
-)
+@pytest.mark.parametrize("size_bytes, file_count", [(0, 0), (2 << 20, 0), (0, 300), (0, 2100)])
 def test_replica_of_a_root_service_gets_no_late_private_file(
     start_hosts, tmp_path, size_bytes, file_count
 ):
@@ -38,7 +37,6 @@ def test_replica_of_a_root_service_gets_no_late_private_file(
     assert SECRET not in host.query("service", "test", "toy")["reply"]
 
 
-@open_bug
 def test_service_cannot_read_a_replaced_configuration_in_a_shared_directory(create_cluster):
     (host,) = cluster = create_cluster(1)
     (host.directory / "notes.txt").touch()
@@ -49,6 +47,11 @@ def test_service_cannot_read_a_replaced_configuration_in_a_shared_directory(crea
         host.config_path.unlink()
         host.config_path.write_text(content)
         assert SECRET not in run_operation(host, f"read {host.config_path}")
+    path = host.directory / "added.txt"
+    path.write_text("public")
+    wait_until(lambda: run_operation(host, f"read {path}") == "ok public")
+    path.rename(host.directory / "renamed.txt")
+    wait_until(lambda: run_operation(host, f"stat {path}") == "failed")
 
 
 def test_replica_lacks_a_replaced_tls_key_after_a_restart(create_cluster):

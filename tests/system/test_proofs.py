@@ -250,7 +250,10 @@ def test_screening_holds_an_answered_request_during_a_long_sleep(start_toy):
     wait_for_service(host, lambda status: status["gate"] == "screening")
     with open_connection(host.port) as connection, contextlib.suppress(ConnectionResetError):
         connection.sendall(TRIGGERS["print_label"] + b"\n")
-        assert connection.recv(16) == b""
+        # Input that reaches a contained bug passes once the execution filter is in place.
+        if connection.recv(16) != b"":
+            assert host.get_service_status()["covered_filter_count"] == 1
+            wait_for_service(host, lambda status: status["execution_hit_count"] == 1)
 
 
 def test_random_helper_argument_refutes_no_alert(start_toy):
@@ -546,14 +549,15 @@ def test_patch_that_stalls_an_old_alert_does_not_keep_the_service_closed(
     host.wait_until_serving()
     # Unlike a timeout, which the overlay tries again and again, a limit is not retried.
     assert host.get_service_status()["inconclusive_check_count"] < 16
-    assert "reaches limit" in submit_alert(host, b"A" * 80, BUFFER_OVERFLOW)
+    expected = "reaches limit" if delay == "for(;;)" else "refuted"
+    assert expected in submit_alert(host, b"A" * 80, BUFFER_OVERFLOW)
     assert run_session(host.port, b"box") == [b"OK"]
 
 
 def test_replica_limit_is_not_charged_to_the_sender_of_a_true_alert(start_toy):
-    delayed_overflow = "usleep(400000);memcpy(label,line,length);puts(label)"
+    delayed_overflow = "while(clock()<400000);memcpy(label,line,length);puts(label)"
     origin, host = start_toy("tarpit.c", f"-DDELAY={delayed_overflow}", host_count=2)
-    host.append_config('replica.replay_timeout = "200ms"\n')
+    host.append_config('replica.replay_cpu_limit = "200ms"\n')
     host.run("config", "reload")
     wait_for_service(host, lambda status: status["can_verify"])
     submit_alert(origin, b"A" * 80, BUFFER_OVERFLOW)

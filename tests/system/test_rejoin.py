@@ -173,3 +173,21 @@ def test_restarted_guard_gets_the_saved_filters(create_cluster):
     wait_until(lambda: host.read_events("guard_lost"))
     host.wait_until_serving()
     freight.assert_protected(host)
+
+
+def test_first_start_of_a_further_service_logs_no_closure(create_cluster, tmp_path):
+    delay_path = tmp_path / "delay"
+    delay_path.touch()
+    script = f'while [ -e {delay_path} ]; do sleep 0.05; done; exec "$0" "$1"'
+    cluster = create_cluster(3)
+    host = cluster.hosts[0]
+    for peer in cluster:
+        peer.add_toy(FREIGHT)
+    command = ["/bin/sh", "-c", script, str(TOY_DIRECTORY / "freightd"), "{port}"]
+    host.add_service(name="late", listen=f"127.0.0.2:{host.port}", command=command)
+    cluster.start(cluster.hosts[1:])
+    host.start()
+    wait_until(lambda: host.get_status() and host.read_events("gate_opened"))
+    delay_path.unlink()
+    host.wait_until_serving()
+    assert "catching_up" not in [event["reason"] for event in host.read_events("gate_closed")]

@@ -73,14 +73,17 @@ def test_stream_to_an_idle_connection_is_not_drained_to_its_end(start_toy):
         assert_blocked_count(host, 1)
 
 
-def test_pgbench_completes_its_transactions_after_an_alert(public_directory, create_cluster):
+@pytest.mark.parametrize("overrides", [{}, {"skip_screening": "never"}], ids=["default", "never"])
+def test_pgbench_completes_its_transactions_after_an_alert(
+    public_directory, create_cluster, overrides
+):
     origin, host = cluster = create_cluster(2)
     for member in cluster:
         directory = public_directory / member.directory.name
         directory.mkdir()
         directory.chmod(0o777)
         settings = postgresql.create_instance(directory, TOY_DIRECTORY)
-        member.add_service(listen=member.listen, **settings)
+        member.add_service(listen=member.listen, **settings, **overrides)
         server = [*postgresql.USER_PREFIX, f"{postgresql.PROGRAM_DIRECTORY}/postgres", "--single"]
         for name in ("seed", "data"):
             command = [*server, "-F", "-D", name, "postgres"]

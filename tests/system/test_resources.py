@@ -206,3 +206,43 @@ def test_service_runs_between_the_lease_and_screening(create_cluster):
         return [pid for pid in pids if Path(f"/proc/{pid}/comm").read_text() == "costlyd\n"]
 
     assert list_nice_values(wait_until(list_replica_pids)) == {5}
+
+
+def test_priorities_return_to_normal_after_a_filter(create_cluster):
+    host, origin = start_hosts(create_cluster, [])
+    send_request(origin, b"COPY " + OVERFLOW)
+    host.wait_for_filter_count(1)
+    pids = list_helper_pids(host, "tocsin-guard") + list_helper_pids(host, "tocsin-supervis")
+    assert host.get_service_status()["pid"] in pids
+    wait_until(lambda: list_nice_values(pids) == {os.getpriority(os.PRIO_PROCESS, 0)})
+
+
+def test_replica_that_its_probe_ends_is_measured_whole(create_cluster):
+    source = (
+        f"import socket, sys; cache = b'x' * ({CACHE_MEBIBYTES} << 20);"
+        "socket.create_server(('127.0.0.1', int(sys.argv[1]))).accept()"
+    )
+    (host,) = cluster = create_cluster(1)
+    command = ["/usr/bin/python3", "-I", "-S", "-c", source, "{port}"]
+    host.add_service(name="toy", listen=host.listen, command=command)
+    cluster.start()
+    wait_until_ready(host)
+    resources = host.get_status()["resources"]
+    assert resources["reserved_bytes"] >= resources["replica_count"] * (CACHE_MEBIBYTES << 20)
+
+
+def test_each_of_many_small_services_has_one_replica_and_gets_its_filter(create_cluster):
+    service_count = 5
+    (host,) = cluster = create_cluster(1)
+    ports = [cluster.ports.reserve_ports() for _ in range(service_count)]
+    for port in ports:
+        add_service(host, name=f"toy-{port}", listen=f"127.0.0.1:{port}")
+    cluster.start()
+    wait_until_ready(host)
+    host.wait_for_status(lambda status: status["resources"]["replica_count"] == service_count)
+    wait_until(lambda: not list_helper_pids(host, "tocsin-screener"))
+
+    host.port = ports[-1]
+    send_request(host, b"COPY " + OVERFLOW)
+    host.wait_for_filter_count(1)
+    assert wait_until(lambda: send_request(host, b"COPY label"))

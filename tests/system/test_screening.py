@@ -5,6 +5,7 @@ import os
 import signal
 import socket
 import ssl
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -157,6 +158,20 @@ def test_awaits_timers_after_replies_once_a_variant_has_passed(create_cluster):
     assert send_request(host, b"TIMER short") == b"OK\n"
     assert send_request(host, b"TIMER D" + VARIANT) == b""
     assert send_request(host, b"STATUS") == status
+
+
+def test_flood_from_a_shared_address_blocks_each_variant_and_fails_no_other_session(protected_host):
+    def run_session(index):
+        with Connection(protected_host) as connection:
+            replies = [connection.send_request(b"COPY short") for _ in range(5)]
+            return [*replies, connection.send_request(b"COPY " + (VARIANT if index % 4 else b"x"))]
+
+    assert send_request(protected_host, b"COPY " + VARIANT) == b""
+    with ThreadPoolExecutor(50) as executor:
+        results = list(executor.map(run_session, range(1000)))
+    assert results == [5 * [b"OK\n"] + [b"" if index % 4 else b"OK\n"] for index in range(1000)]
+    status = get_guard_status(protected_host)
+    assert (status["blocked_count"], status["shed_count"]) == (751, 0)
 
 
 def check_variants_are_stopped(toy, host, origin, variant_count):

@@ -1,12 +1,15 @@
-"""Alerts for services with tokens, logins on other connections and TLS."""
+"""Alerts for services with tokens, logins on other connections and TLS, and each kind attached."""
 
 import base64
 import contextlib
+import os
 import threading
 
 import pytest
 
-from harness.cluster import TOY_DIRECTORY, wait_until
+from harness.cluster import TOY_DIRECTORY, start_toy_backend, wait_until
+from harness.loader import run_loader
+from tests.system.execution_filters import wait_for_coverage
 from toys import load_all_toys
 from toys.client import count_failed_requests, read_bug_evidence, run_session
 from toys.services import web
@@ -46,6 +49,15 @@ def export_alert(host):
     return path.read_bytes(), host.query("alert", "show", path)
 
 
+def assert_stops_only_variants(toy, host):
+    evidence = wait_until(lambda: read_bug_evidence(toy, host.port))
+    for variant in toy.generate_variants(5, 30):
+        run_session(toy, host.port, variant, timeout=5)
+    assert read_bug_evidence(toy, host.port) == evidence
+    for session in toy.generate_benign_sessions(7, 20):
+        assert count_failed_requests(toy, host.port, session) == 0
+
+
 @pytest.mark.parametrize(
     ("name", "connection_count", "token_count"),
     [("docks", 1, 1), ("weighbridge", 1, 1), ("drivers", 2, 2), ("seals", 1, 0), ("portal", 2, 1)],
@@ -68,12 +80,32 @@ def test_one_trigger_on_a_busy_host_protects_its_peer(
     with open(get_tls_paths(TOY_DIRECTORY)["key"], "rb") as key_file:
         key_line = key_file.read().splitlines()[2]
     assert key_line not in encoded_alert and base64.b64decode(key_line) not in encoded_alert
-    evidence = wait_until(lambda: read_bug_evidence(toy, peer.port))
-    for variant in toy.generate_variants(5, 30):
-        run_session(toy, peer.port, variant, timeout=5)
-    assert read_bug_evidence(toy, peer.port) == evidence
-    for session in toy.generate_benign_sessions(7, 20):
-        assert count_failed_requests(toy, peer.port, session) == 0
+    assert_stops_only_variants(toy, peer)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="the kernel path needs root")
+@pytest.mark.parametrize(
+    "name", "bookings barcodes-node barcodes-jvm scans docks drivers pallets tariffs".split()
+)
+def test_one_trigger_protects_a_peer_on_the_kernel_path(create_cluster, tmp_path, name):
+    """test_tls_attached.py has the remaining kind."""
+    toy = TOYS[name]
+    start_toy_backend(toy)  # It outlives the loader's cgroup.
+    with run_loader(tmp_path) as loader_line, contextlib.closing(create_cluster(2)) as cluster:
+        origin, peer = cluster
+        for host in cluster:
+            host.append_config(loader_line)
+            host.add_toy(toy, data_path="kernel")
+        cluster.start()
+        with send_benign_load(toy, origin):
+            run_session(toy, origin.port, toy.build_trigger())
+            peer.wait_for_filter_count()
+        if name == "tariffs":  # Its proof needs a stub, so one live hit must confirm the bug.
+            wait_for_coverage(peer)
+            run_session(toy, peer.port, toy.build_trigger())
+            wait_until(lambda: peer.query("filter", "list")[0]["state"] == "enforced")
+            wait_until(lambda: b"incidents=1" in (read_bug_evidence(toy, peer.port) or b""))
+        assert_stops_only_variants(toy, peer)
 
 
 @pytest.mark.parametrize("name", ["drivers", "portal"])

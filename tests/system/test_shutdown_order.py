@@ -9,7 +9,7 @@ import signal, socket, sys, time
 records = []
 def save_records(*arguments):
     time.sleep(0.5)
-    socket.create_connection(("10.77.0.1", 7100), 2).sendall(b"".join(records))
+    socket.create_connection(("10.98.0.1", 7100), 2).sendall(b"".join(records))
     sys.exit()
 signal.signal(signal.SIGTERM, save_records)
 listener = socket.create_server(("127.0.0.1", int(sys.argv[1])))
@@ -29,8 +29,8 @@ Before=network.target
 [Service]
 Type=oneshot
 RemainAfterExit=yes
-ExecStart=ip address add 10.77.0.1/32 dev lo
-ExecStop=ip address del 10.77.0.1/32 dev lo
+ExecStart=ip address add 10.98.0.1/32 dev lo
+ExecStop=ip address del 10.98.0.1/32 dev lo
 """
 UNITS = "tocsin.service tocsin-guard.service network.target uplink.service"
 FILES = {

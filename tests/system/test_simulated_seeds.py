@@ -7,8 +7,6 @@ import pytest
 
 from harness.cluster import BINARY_DIRECTORY
 
-KNOWN_ISSUE = pytest.mark.xfail(raises=AssertionError, reason="see Known issues in README.md")
-
 
 @pytest.mark.parametrize(
     "test_name, seed",
@@ -17,7 +15,6 @@ KNOWN_ISSUE = pytest.mark.xfail(raises=AssertionError, reason="see Known issues 
         ("catch_up_cost_follows_the_difference", 72285),
         ("host_with_an_empty_disk_catches_up_among_liars", 73000),
         *[("previous_committee_expires_after_10_s_of_quorum", seed) for seed in (12, 15, 40, 688)],
-        pytest.param("opening_awaits_its_alert_at_50_percent_loss", 840002, marks=KNOWN_ISSUE),
     ],
 )
 def test_simulation_meets_its_limit_on_a_rare_seed(test_name, seed):

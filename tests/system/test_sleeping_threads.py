@@ -1,4 +1,4 @@
-"""A long sleep leaves a replay unverifiable only if a violation or the reply follows it."""
+"""A day passes on the clock of a replica before a pending timer allows a refutation."""
 
 import signal
 import time
@@ -7,7 +7,14 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness.cluster import wait_until
-from tests.system.test_check_accuracy import raise_alert, run_session, send_trigger
+from tests.system.execution_filters import wait_for_coverage, wait_for_service
+from tests.system.test_check_accuracy import (
+    exchange_line,
+    open_connection,
+    raise_alert,
+    run_session,
+    send_trigger,
+)
 from tests.system.test_proofs import TRIGGERS, submit_alert
 from tests.system.test_proofs import data_path, start_hosts, start_toy  # noqa: F401
 from tests.system.test_screening import get_guard_status
@@ -26,7 +33,7 @@ def test_request_that_starts_a_sleeping_thread_is_served_after_an_alert(start_to
     "flags, expected",
     [
         ("-DSLEEP_COUNT=-1", "refuted"),
-        ("-DSLEEP_COUNT=3 -DLATE_ACTION=print_label", "reaches limit"),
+        ("-DSLEEP_COUNT=3 -DLATE_ACTION=print_label", "contained"),
     ],
 )
 def test_alert_is_refuted_only_if_no_violation_follows_a_sleep(start_toy, flags, expected):
@@ -35,10 +42,26 @@ def test_alert_is_refuted_only_if_no_violation_follows_a_sleep(start_toy, flags,
 
 
 @pytest.mark.parametrize("function", ["read_time", "read_time_of_day", "read_monotonic_time"])
-def test_injection_behind_a_due_time_is_not_refuted(start_toy, function):
-    flags = f"-DSLEEP_COUNT=-1 -DREAD_CLOCK={function} -DLATE_ACTION=print_label"
+@pytest.mark.parametrize("clock_flag", ["", "-DAVOIDS_VDSO"])
+def test_injection_behind_a_due_time_is_contained(start_toy, function, clock_flag):
+    flags = f"-DSLEEP_COUNT=-1 -DREAD_CLOCK={function} -DLATE_ACTION=print_label {clock_flag}"
     (host,) = start_toy("lazy_thread.c", flags)
-    assert "reaches limit" in submit_alert(host, b"REPORT " + TRIGGERS["print_label"])
+    assert "contained" in submit_alert(host, b"REPORT " + TRIGGERS["print_label"])
+    wait_for_coverage(host)
+
+
+@pytest.mark.parametrize("wait", ["usleep(200000)", "wait_on_condition()", "wait_on_timerfd()"])
+def test_injection_behind_any_kind_of_timer_is_contained(start_toy, wait):
+    flags = f"-DSLEEP_COUNT=-1 -DREAD_CLOCK=read_time -DLATE_ACTION=print_label -DWAIT={wait}"
+    (host,) = start_toy("lazy_thread.c", flags)
+    assert "contained" in submit_alert(host, b"REPORT " + TRIGGERS["print_label"])
+
+
+def test_live_crash_behind_a_long_timer_gives_a_filter(start_toy):
+    flags = "-fno-builtin -DUSES_TIMERFD=0 -DTIMER_COUNT=1 -DTIMEOUT_MS=600"
+    origin, peer = start_toy("deferred_request.c", flags, host_count=2)
+    send_trigger(origin, b"A" * 120)
+    wait_for_coverage(peer)
 
 
 REPEATED_NAME = b"inertmissingtool " * 8
@@ -49,23 +72,34 @@ def test_repeated_name_does_not_refute_an_injection_behind_a_due_time(start_toy,
     flags = f"-DSLEEP_COUNT=-1 -DREAD_CLOCK=read_time -DLATE_ACTION={action}"
     (host,) = start_toy("lazy_thread.c", flags)
     request = b"REPORT " + REPEATED_NAME + TRIGGERS["print_label"]
-    assert "reaches limit" in submit_alert(host, request)
+    assert "the timers of a replay" in submit_alert(host, request)
 
 
 @pytest.mark.parametrize(
-    "trigger",
-    [TRIGGERS["print_label"], REPEATED_NAME + b"; inertmissingtool " + REPEATED_NAME],
-    ids=["single_name", "repeated_name"],
+    "trigger, flags",
+    [
+        (TRIGGERS["print_label"], ""),
+        (REPEATED_NAME + b"; inertmissingtool " + REPEATED_NAME, ""),
+        (b"box; inert''missing''tool", ""),
+        (TRIGGERS["print_label"], "-DAVOIDS_VDSO"),
+        (TRIGGERS["print_label"], "-DSLEEP_SECONDS=1 -DDUE_SECONDS=10"),
+    ],
+    ids=["single_name", "repeated_name", "quoted_name", "clock_syscall", "short_sleeps"],
 )
-def test_screening_stops_an_injection_behind_a_due_time(start_toy, trigger):
-    flags = "-DSLEEP_COUNT=-1 -DREAD_CLOCK=read_time -DLATE_ACTION=print_label -DSKIPS_DATE"
+def test_screening_stops_an_injection_behind_a_due_time(start_toy, trigger, flags):
+    flags += " -DSLEEP_COUNT=-1 -DREAD_CLOCK=read_time -DLATE_ACTION=print_label -DSKIPS_DATE"
     settings = {"gate_policy": "screen", "hold_timeout": "10s"}
     host, *peers = start_toy("lazy_thread.c", flags, host_count=3, **settings)
     for peer in peers:
         peer.stop(signal.SIGTERM)
     host.wait_for_status(lambda status: status["services"][0]["gate"] == "screening")
     assert run_session(host.port, b"REPORT") == [b"OK"]
-    assert send_trigger(host, b"REPORT " + trigger) != [b"OK"]
+    # Input that reaches a contained bug passes once the execution filter is in place.
+    if send_trigger(host, b"REPORT " + trigger) == [b"OK"]:
+        assert host.get_service_status()["covered_filter_count"] == 1
+        assert [entry["type"] for entry in host.query("filter", "list")] == ["function-argument"]
+        if "DUE_SECONDS" in flags:
+            wait_for_service(host, lambda status: status["execution_hit_count"] == 1)
 
 
 def test_watchdog_that_aborts_after_a_clock_jump_does_not_fail_a_request(start_toy):
@@ -129,4 +163,27 @@ def test_screening_passes_requests_that_start_a_job_that_catches_up_each_minute(
 
 def test_job_that_catches_up_does_not_hide_the_injection_of_another_thread(start_toy):
     (host,) = start_toy("minutely_job.c", "-DPRINTS_LATER")
-    assert "reaches limit" in submit_alert(host, TRIGGERS["print_label"])
+    # Either thread can be the first to use a substitute: an early timer, or the skipped `true`.
+    output = submit_alert(host, TRIGGERS["print_label"])
+    assert all(word in output for word in ("verified", "function-argument", "contained"))
+
+
+def test_verifier_does_not_get_each_request_that_starts_an_hourly_job(start_toy):
+    host, *peers = start_toy("heartbeat.c", host_count=3, gate_policy="screen")
+    for peer in peers:
+        peer.stop(signal.SIGTERM)
+    host.wait_for_status(lambda status: status["services"][0]["gate"] == "screening")
+
+    def count_verifier_jobs():
+        return host.get_service_status()["sandbox_jobs"]["screening"]["job_count"]
+
+    def is_screened_natively():
+        """Long sessions are no samples for unknown bugs."""
+        with open_connection(host.port) as connection:
+            for _ in range(20):
+                assert exchange_line(connection, b"PING") == b"OK"
+            job_count = count_verifier_jobs()
+            assert exchange_line(connection, b"BEAT") == b"OK"
+            return count_verifier_jobs() == job_count
+
+    wait_until(is_screened_natively)

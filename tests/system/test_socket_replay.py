@@ -51,16 +51,18 @@ def test_exploit_of_the_second_socket_gives_a_filter(
 
 @pytest.fixture
 def start_pair(create_cluster, tmp_path):
-    def start_hosts(source_name, origin_addresses, peer_addresses=None, protocol="tcp"):
+    def start_hosts(source_name, origin_addresses, peer_addresses=None, protocol="tcp", **settings):
+        address = settings.pop("address", "0.0.0.0")
         program_path = compile_toy(str(SOURCE_DIRECTORY / source_name), tmp_path, "")
         cluster = create_cluster(2)
         for host, addresses in zip(cluster, [origin_addresses, peer_addresses or origin_addresses]):
             host.add_service(
                 name="toy",
-                listen=f"0.0.0.0:{host.port}",
-                allow=["127.0.0.0/8"],
+                listen=f"{address}:{host.port}",
+                allow=["127.0.0.0/8", "::1/128"],
                 protocol=protocol,
                 command=[program_path, "{port}", *addresses.split()],
+                **settings,
             )
         cluster.start()
         for host in cluster:
@@ -68,6 +70,21 @@ def start_pair(create_cluster, tmp_path):
         return cluster
 
     return start_hosts
+
+
+def test_exploit_of_a_socket_that_opens_late_gives_a_filter(start_pair):
+    layout, environment = "s127.0.0.1 v127.0.0.3", ["DELAY_MS=1500"]
+    origin, peer = start_pair("listed_sockets.c", layout, environment=environment)
+    # Until its own socket opens, the address leads to the first one.
+    wait_until(lambda: fetch_reply(origin, b"A" * 120, address="127.0.0.3") != "OK")
+    wait_for_coverage(peer)
+
+
+def test_exploit_of_a_socket_that_the_session_does_not_record_gives_a_filter(start_pair):
+    origin, peer = start_pair("listed_sockets.c", "s127.0.0.1 v::1", address="[::]")
+    wait_until(lambda: fetch_reply(origin, b"A" * 120, address="::1") != "OK")
+    wait_for_coverage(peer)
+    assert fetch_reply(peer, b"A" * 120) == "OK"
 
 
 @pytest.mark.parametrize("direction", [1, -1])

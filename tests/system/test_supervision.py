@@ -5,17 +5,14 @@ import resource
 import shutil
 import signal
 import socket
-import subprocess
 from pathlib import Path
 
 import pytest
 
 from harness.cluster import (
     TIMEOUT_SECONDS,
-    TOCSIN,
     TOY_DIRECTORY,
     is_process_running,
-    list_descendant_pids,
     wait_until,
 )
 from tests.system.freight import FREIGHT, assert_serves_benign_sessions, send_trigger
@@ -37,7 +34,6 @@ class Service:
         self.host = host
         self.directory = directory
         self.hold_path = directory / "hold"
-        self.process = None
 
     def make_command(self, *modes, script=None):
         command = ["/usr/bin/python3", str(SERVER_PATH), "{port}", str(self.directory), *modes]
@@ -48,13 +44,6 @@ class Service:
         self.host.add_service(name="store", listen=self.host.listen, command=command, **settings)
         self.host.start()
         self.host.wait_until_serving()
-
-    def start_with_exec(self, *modes, prefix=(), **options):
-        if self.host.process is None:
-            self.host.add_service(name="store", listen=self.host.listen, service_port=7000)
-            self.host.start()
-        command = [*prefix, TOCSIN, "exec", "-c", self.host.config_path, "--service", "store"]
-        self.process = subprocess.Popen([*command, "--", *self.make_command(*modes)], **options)
 
     def run_command(self, command):
         with socket.create_connection(("127.0.0.1", self.host.port), TIMEOUT_SECONDS) as client:
@@ -79,13 +68,9 @@ class Service:
 @pytest.fixture
 def service(create_cluster, tmp_path):
     (host,) = create_cluster(1)
-    host.append_config('supervisor_socket_directory = "sockets"\n')
     result = Service(host, tmp_path)
     yield result
     result.hold_path.unlink(missing_ok=True)
-    if result.process:
-        result.process.kill()
-        result.process.wait()
 
 
 @pytest.mark.parametrize("has_crashed", [False, True])
@@ -345,74 +330,9 @@ def test_service_knows_the_process_id_that_the_host_uses(service):
     assert service.run_command("ping") == service.host.get_service_status()["pid"]
 
 
-def test_exec_forwards_each_signal_to_the_main_process_only(service):
-    service.start_with_exec("handle-abort")
-    service.wait_for_start(1)
-    service.run_command("detached-job")
-
-    def find_job():
-        pids = list_descendant_pids(service.process.pid)
-        return next((pid for pid in pids if read_process_name(pid) == "sleep"), None)
-
-    job_pid = wait_until(find_job)
-    numbers = [signal.SIGHUP, signal.SIGALRM, signal.SIGRTMIN + 1, signal.SIGTTIN, signal.SIGQUIT]
-    expected_log = ["started"]
-    for number in [*numbers, signal.SIGABRT]:
-        service.process.send_signal(number)
-        expected_log.append(str(int(number)))
-        wait_until(lambda: service.read_log() == expected_log or service.process.poll())
-        assert service.process.poll() is None
-    assert is_process_running(job_pid)
-
-
-def test_exec_restarts_a_service_that_survived_sigquit_and_signals_its_group(service):
-    service.start_with_exec("signal-group", start_new_session=True)
-    service.wait_for_start(1)
-    service.process.send_signal(signal.SIGQUIT)
-    wait_until(lambda: len(service.read_log()) == 2)
+def test_service_that_signals_its_process_group_does_not_stop_its_supervisor(service):
+    service.start_with_agent("signal-group")
     service.host.run("service", "restart", "store")
-    wait_until(lambda: service.read_log().count("started") == 2 or service.process.poll() == 0)
-    assert service.read_log() == ["started", "3", SIGTERM, "1", "saved", "started"]
-
-
-def test_exec_passes_on_ignored_signals_and_a_fatal_one_despite_a_full_log(service):
-    with open("/dev/full", "w") as log:
-        service.start_with_exec(prefix=["env", "--ignore-signal=USR1"], stderr=log)
-    wait_until(lambda: service.read_log() or service.process.poll())
-    assert service.process.poll() is None
-    service.host.wait_until_serving()
-    pid = service.host.get_service_status()["pid"]
-    service.process.send_signal(signal.SIGUSR1)
-    service.process.send_signal(signal.SIGALRM)
-    wait_until(lambda: len(service.read_log()) == 2 or service.process.poll())
-    os.kill(pid, signal.SIGKILL)
-    assert service.process.wait(TIMEOUT_SECONDS) == -signal.SIGKILL
-
-
-def test_exec_is_accepted_by_an_agent_that_missed_the_end_of_its_predecessor(service):
-    service.start_with_exec()
-    service.wait_for_start(1)
-    service.host.send_signal(signal.SIGSTOP)
-    service.process.terminate()
-    service.process.wait(TIMEOUT_SECONDS)
-    service.start_with_exec()
-
-    def is_connected():
-        command = ["ss", "--unix", "--no-header", "--processes", "state", "established"]
-        return f"pid={service.process.pid}," in subprocess.check_output(command, text=True)
-
-    wait_until(is_connected)
-    service.host.send_signal(signal.SIGCONT)
-    wait_until(lambda: service.read_log() == CLEAN_RESTART or service.process.poll())
-    assert service.process.poll() is None
-
-
-def test_inherited_child_does_not_prevent_the_restart_after_a_crash(service):
-    script = 'tail --pid=$$ -f /etc/passwd >/dev/null & exec "$@"'
-    service.start_with_exec(prefix=["sh", "-c", script, "launcher"])
-    service.wait_for_start(1)
-    os.kill(service.host.get_service_status()["pid"], signal.SIGABRT)
     service.wait_for_start(2)
-    service.process.terminate()
-    service.process.wait(TIMEOUT_SECONDS)
-    assert service.read_log()[-2:] == [SIGTERM, "saved"]
+    assert service.read_log() == ["started", SIGTERM, "1", "saved", "started"]
+    assert "supervisor was lost" not in str(service.host.read_events("service_stopped"))

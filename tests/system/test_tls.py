@@ -124,7 +124,6 @@ def test_service_serves_no_client_of_a_cipher_that_it_refuses(create_cluster, pr
         assert connection.recv(64) == b"hello\n"
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="see Known issues in README.md")
 def test_service_that_ignores_http1_loses_no_greeting(create_cluster):
     (host,) = cluster = create_cluster(1)
     add_tls_service(host, "h2", "numbered")

@@ -2,6 +2,7 @@
 
 import signal
 import subprocess
+import tempfile
 from dataclasses import replace
 from random import Random
 
@@ -41,6 +42,8 @@ class BareService:
         self.ports = PortReservations()
         self.port = self.ports.reserve_ports()
         command = [word.format(port=self.port) for word in toy.get_command(TOY_DIRECTORY, patched)]
+        self.temporary_directory = tempfile.TemporaryDirectory()
+        working_directory = working_directory or self.temporary_directory.name
         self.process = subprocess.Popen(command, stderr=subprocess.DEVNULL, cwd=working_directory)
         self.initial_evidence = None
 
@@ -52,6 +55,7 @@ class BareService:
         self.process.kill()
         self.process.wait()
         self.ports.close()
+        self.temporary_directory.cleanup()
 
     def read_evidence(self):
         timeout = EVIDENCE_TIMEOUT_SECONDS[self.toy.protocol]

@@ -153,28 +153,15 @@ def check_absent_address(cluster):
     host.wait_until_serving()
 
 
-def check_transparent_routes(cluster):
-    (host,) = cluster
-    run_ip("rule add from 127.0.0.0/8 iif lo table 100")
-    run_ip("route add local 0.0.0.0/0 dev lo table 100")
-    add_observable_service(host, client_address="transparent")
-    cluster.start()
-    assert exchange(host.port, b"address\n", source="127.0.0.9") == (b"127.0.0.9", "closed")
-    run_ip("rule del table 100")
-    status = host.get_status()
-    assert not status["serving"] and "routing rule" in "".join(status["warnings"])
-
-
-@pytest.mark.parametrize("check", ["check_absent_address", "check_transparent_routes"])
-def test_status_follows_addresses_and_routes(tmp_path, check):
-    command = ["unshare", "--map-root-user", "--net", sys.executable, __file__, check, tmp_path]
+def test_status_follows_the_address_of_a_listener(tmp_path):
+    command = ["unshare", "--map-root-user", "--net", sys.executable, __file__, tmp_path]
     subprocess.run(command, check=True, env={**os.environ, "PYTHONPATH": str(ROOT_DIRECTORY)})
 
 
 if __name__ == "__main__":
     run_ip("link set lo up")
-    isolated_cluster = Cluster(Path(sys.argv[2]) / "cluster", 1)
+    isolated_cluster = Cluster(Path(sys.argv[1]) / "cluster", 1)
     try:
-        globals()[sys.argv[1]](isolated_cluster)
+        check_absent_address(isolated_cluster)
     finally:
         isolated_cluster.close()

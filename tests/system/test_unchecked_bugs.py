@@ -23,10 +23,10 @@ def encode_overflow(offset, target):
 
 @pytest.fixture
 def start_alerted_host(start_toy):
-    def start(trigger, flags=""):
+    def start(trigger, flags="", **settings):
         """Return the host, and the address of the toy's marker function."""
         flags += f" -O0 -no-pie -pthread {NO_FRAME_INFORMATION}"
-        (host,) = start_toy("unchecked_frames.c", flags)
+        (host,) = start_toy("unchecked_frames.c", flags, **settings)
         marker_address = int(run_session(host.port, b"A")[0])
         run_session(host.port, trigger)
         wait_until(lambda: host.read_events("filter_replaced"))
@@ -54,6 +54,29 @@ def test_variants_are_blocked_at_each_call_of_the_pointer(start_alerted_host, fl
     assert_variants_are_blocked(host, [b"P" + overflow], [b"Q" + overflow], [b"W", b"T" + overflow])
 
 
+@pytest.mark.parametrize("flags", ["", "-DUSES_THREADS"])
+def test_verifier_gets_only_input_with_a_new_control_flow_edge(start_alerted_host, flags):
+    host, marker_address = start_alerted_host(
+        b"P" + encode_overflow(POINTER_OFFSET, UNMAPPED_ADDRESS), flags
+    )
+
+    def count_verifier_jobs():
+        return host.get_service_status()["sandbox_jobs"]["screening"]["job_count"]
+
+    def is_screened_natively():
+        job_count = count_verifier_jobs()
+        for length in range(1, 17):
+            assert run_session(host.port, b"P" + b"ab" * length, b"Rab") == [b"1", b"4"]
+        return count_verifier_jobs() == job_count
+
+    wait_until(is_screened_natively)
+    assert_variants_are_blocked(
+        host,
+        [b"R" + encode_overflow(RETURN_ADDRESS_OFFSET, marker_address)],
+        [b"P" + encode_overflow(POINTER_OFFSET, marker_address)],
+    )
+
+
 def test_variant_of_a_second_bug_is_blocked(start_alerted_host):
     host, marker_address = start_alerted_host(
         b"P" + encode_overflow(POINTER_OFFSET, UNMAPPED_ADDRESS)
@@ -68,8 +91,9 @@ def test_variant_of_a_second_bug_is_blocked(start_alerted_host):
 
 @pytest.mark.parametrize("opcode", [b"C", b"J"], ids=["second_caller", "after_reply"])
 def test_variant_on_another_path_is_blocked(start_alerted_host, opcode):
+    # A violation after the reply proves nothing until the stream has ended, so the input waits.
     host, marker_address = start_alerted_host(
-        b"P" + encode_overflow(POINTER_OFFSET, UNMAPPED_ADDRESS)
+        b"P" + encode_overflow(POINTER_OFFSET, UNMAPPED_ADDRESS), hold_timeout="10s"
     )
     assert run_session(host.port, *[b"M"] * 20) == [b"0"] * 20
     variant = opcode + encode_overflow(POINTER_OFFSET, marker_address)

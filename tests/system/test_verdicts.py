@@ -1,8 +1,10 @@
 """A verdict claims no more than the replay showed, in status, `fleet status` and the report."""
 
 import contextlib
+import os
 import shutil
 import signal
+import socket
 import socketserver
 import subprocess
 import threading
@@ -18,12 +20,14 @@ from tests.system.test_check_accuracy import compile_toy, open_connection, run_s
 from tests.system.test_daemon_outbreak import public_directory  # noqa: F401
 from tests.system.test_fleet_status import read_host_states
 from tests.system.test_proofs import SOURCE_DIRECTORY, STUB, TRIGGERS, submit_alert
+from tests.system.test_proofs import send_refused_sessions
 from tests.system.test_proofs import data_path, start_hosts, start_toy  # noqa: F401
 from toys.apache_module import daemon as apache
 from toys.redis_module.commands import OVERFLOWING_TEXT
 
 # flake8: noqa: F811
 OVERFLOW = TRIGGERS["copy_label"]
+ALLOWED_ONLY_LIVE = "syscall(SYS_personality,0xffffffff)>=0"
 ALERT_TYPES = {"copy_label": BUFFER_OVERFLOW, "print_label": FUNCTION_ARGUMENT}
 
 
@@ -60,16 +64,22 @@ def restart_agent(host):
         ('creat(DATA_PATH".new",0600)>=0', 'lacks file="{.parent}'),
         ("is_listed_by_backend(line)", 'lacks back_end="127.0.0.1:7100"'),
         ("!is_listed_by_helper(line)&&0", 'lacks helper="/usr/bin/grep"'),
-        ("syscall(SYS_pidfd_open,getpid(),0)>=0", 'lacks system_call="pidfd_open"'),
-        ("has_abstract_backend()", 'lacks back_end="@tocsin-toy"'),
+        (ALLOWED_ONLY_LIVE, 'lacks system_call="personality"'),
+        ("has_abstract_backend()&&0", 'lacks back_end="@tocsin-toy"'),
         ("has_datagram_backend()", 'lacks back_end="127.0.0.1:7100"'),
         ("start_result -DSTART_CONDITION=has_saved_state()", 'lacks file="{}"'),
         ("start_result -DSTART_CONDITION=!access(DATA_PATH,F_OK)", 'lacks file="{}"'),
         ("start_result -DSTART_CONDITION=is_data_listed()", 'lacks file="{.parent}'),
-        ("start_result -DSTART_CONDITION=has_backend()", 'lacks back_end="127.0.0.1:7100"'),
+        ("start_result -DSTART_CONDITION=has_backend()&&0", 'lacks back_end="127.0.0.1:7100"'),
+        ("start_result -DSTART_CONDITION=has_abstract_backend()", 'lacks back_end="@tocsin-toy"'),
+        ("start_result -DSTART_CONDITION=has_socket_file()", 'lacks file="{}"'),
+        ("start_result -DSTART_CONDITION=has_datagram_backend()", 'back_end="127.0.0.1:7100"'),
+        ("start_result -DSTART_CONDITION=has_connected_backend()", 'back_end="127.0.0.1:7100"'),
+        (f"start_result -DSTART_CONDITION={ALLOWED_ONLY_LIVE}", 'system_call="personality"'),
     ],
     ids=["file", "directory", "back_end", "helper", "system_call", "abstract", "datagram"]
-    + ["start_update", "start_lookup", "start_listing", "start_back_end"],
+    + ["start_update", "start_lookup", "start_listing", "start_back_end", "start_abstract"]
+    + ["start_socket_file", "start_datagram", "start_connected", "start_system_call"],
 )
 def test_replay_that_lacks_a_resource_refutes_nothing(start_toy, data_path, condition, expected):
     (host,) = start_toy("program_runner.c", f"-DCONDITION={condition} -DACTION=copy_label(line)")
@@ -79,6 +89,45 @@ def test_replay_that_lacks_a_resource_refutes_nothing(start_toy, data_path, cond
     status = host.get_status()
     assert status["services"][0]["alert_state"] == "unverifiable"
     assert any(expected in warning for warning in status["warnings"])
+
+
+@pytest.mark.parametrize("path", ["/etc/debian_version", "/usr/bin/nproc", "/run/lock"])
+def test_lookup_of_the_start_in_a_system_directory_refutes_nothing(start_toy, path):
+    if not os.path.exists(path):
+        pytest.skip(f"this machine has no path={path}")
+    flags = f'-DCONDITION=start_result -DSTART_CONDITION=!access("{path}",F_OK)'
+    (host,) = start_toy("program_runner.c", flags + " -DACTION=copy_label(line)")
+    assert "refuted" not in submit_alert(host, OVERFLOW, BUFFER_OVERFLOW)
+
+
+def test_stub_of_the_start_refutes_nothing(start_toy):
+    flags = "-DCONDITION=!start_result -DSTART_CONDITION=has_backend() -DACTION=copy_label(line)"
+    (host,) = start_toy("program_runner.c", flags, replica={"backend_stubs": [STUB]})
+    assert 'lacks back_end="127.0.0.1:7100"' in submit_alert(host, OVERFLOW, BUFFER_OVERFLOW)
+
+
+@pytest.mark.parametrize("condition", ["has_backend()", "has_abstract_backend()"])
+@pytest.mark.parametrize("is_at_start", [False, True])
+def test_bug_behind_a_back_end_is_proved_without_a_setting(start_toy, condition, is_at_start):
+    with serve_back_end([]) as (flag, _), socket.socket(socket.AF_UNIX) as server:
+        name = f"tocsin-toy-{os.getpid()}"
+        server.bind(f"\0{name}".ljust(108, "\0"))
+        server.listen()
+        if is_at_start:
+            condition = f"1 -DSTART_CONDITION={condition}||(exit(1),0)"
+        flags = f'{flag} -DBACKEND_NAME="{name}" -DCONDITION={condition} -DACTION=copy_label(line)'
+        (host,) = start_toy("program_runner.c", flags)
+        assert "verified" in submit_alert(host, OVERFLOW, BUFFER_OVERFLOW)
+        wait_for_coverage(host)
+        assert list_filter_states(host) == ["enforced" if is_at_start else "contained"]
+
+
+def test_overflow_behind_a_memory_file_is_proved(start_toy):
+    flags = "-DCONDITION=create_memory_file() -DACTION=copy_label(line)"
+    (host,) = start_toy("program_runner.c", flags)
+    assert "verified" in submit_alert(host, OVERFLOW, BUFFER_OVERFLOW)
+    wait_for_coverage(host)
+    assert list_filter_states(host) == ["enforced"]
 
 
 def test_file_that_the_host_lacks_too_leaves_a_refutation(start_toy):
@@ -240,6 +289,18 @@ def test_failed_service_test_ends_can_verify_until_one_passes(start_toy, data_pa
     assert host.get_service_status()["can_verify"]
 
 
+@pytest.mark.parametrize("content, expected", [(None, "passed"), ("yes", "failed")])
+def test_host_tests_its_replicas_by_itself(start_toy, data_path, content, expected):
+    data_path.write_text(content) if content else data_path.unlink()
+    flags = "-DCONDITION=has_enabling_data() -DACTION=0"
+    (host,) = start_toy("program_runner.c", flags, shadow_share=0.5)
+    assert host.get_service_status()["replica_test"] == "untested"
+    run_session(host.port, b"crate")
+    wait_for_service(host, lambda status: status["replica_test"] != "untested")
+    status = host.get_service_status()
+    assert (status["replica_test"], status["can_verify"]) == (expected, expected == "passed")
+
+
 def test_low_replay_fidelity_ends_can_verify(start_toy, data_path):
     data_path.write_text("yes")
     flags = "-DCONDITION=has_enabling_data() -DACTION=0"
@@ -288,11 +349,17 @@ def test_proof_behind_a_substitute_blocks_input_only_after_a_live_violation(
 
 @pytest.mark.parametrize(
     "condition",
-    ["access(DATA_PATH,R_OK)", "!has_backend()", "!start_result -DSTART_CONDITION=has_backend()"],
-    ids=["file", "back_end", "start_back_end"],
+    [
+        "access(DATA_PATH,R_OK)",
+        'access(DATA_PATH".d",F_OK)',
+        "!is_listed_by_backend(line)",
+        f"!({ALLOWED_ONLY_LIVE})",
+    ],
+    ids=["file", "directory", "back_end", "system_call"],
 )
-def test_proof_that_needs_a_missing_resource_blocks_no_input(start_toy, condition):
-    with serve_back_end([]) as (flag, _):
+def test_proof_that_needs_a_missing_resource_blocks_no_input(start_toy, data_path, condition):
+    data_path.with_name(data_path.name + ".d").mkdir(exist_ok=True)
+    with serve_back_end([OVERFLOW]) as (flag, _):
         flags = f"{flag} -DCONDITION={condition} -DACTION=copy_label(line)"
         sender, receiver = hosts = start_toy("program_runner.c", flags, host_count=2)
         assert "verified" in submit_alert(sender, OVERFLOW, BUFFER_OVERFLOW)
@@ -302,6 +369,49 @@ def test_proof_that_needs_a_missing_resource_blocks_no_input(start_toy, conditio
             assert run_session(host.port, OVERFLOW) == [b"REFUSED"]
         alert_path = sender.directory / "submitted.alert"
         assert "contained" in receiver.run("alert", "verify", alert_path).stdout
+
+
+@pytest.mark.parametrize(
+    "condition",
+    ["access(DATA_PATH,R_OK)", "!is_data_listed()", '!is_listed_by_backend("depot")'],
+    ids=["file", "listing", "back_end"],
+)
+def test_live_session_contains_a_bug_that_needs_a_gap_of_the_start(start_toy, condition):
+    with serve_back_end([b"depot"]) as (flag, _):
+        flags = f"{flag} -DCONDITION=start_result -DSTART_CONDITION={condition}"
+        (host,) = start_toy("program_runner.c", flags + " -DACTION=copy_label(line)", shadow_share=0)
+        assert run_session(host.port, b"B" * 150) == [b"REFUSED"]
+        assert "verified" in submit_alert(host, OVERFLOW, BUFFER_OVERFLOW)
+        wait_until(lambda: list_filter_states(host) == ["contained"])
+        wait_until(lambda: host.read_events("filter_contained"))
+        assert run_session(host.port, OVERFLOW) == [b"REFUSED"]
+
+
+def test_shadow_replay_confirms_no_bug_that_needs_a_gap_of_the_start(start_toy):
+    flags = "-DCONDITION=start_result -DSTART_CONDITION=access(DATA_PATH,R_OK)"
+    (host,) = start_toy("program_runner.c", flags + " -DACTION=copy_label(line)", shadow_share=1.0)
+    assert run_session(host.port, OVERFLOW) == [b"REFUSED"]
+    wait_until(lambda: host.read_events("filter_contained"))
+    send_refused_sessions(host, [OVERFLOW], [b"REFUSED"])
+    assert list_filter_states(host) == ["contained"]
+
+
+@pytest.mark.parametrize("replica", [{}, {"backend_stubs": [STUB]}], ids=["automatic", "configured"])
+def test_proof_that_fails_without_a_stub_of_the_start_is_contained(start_toy, replica):
+    flags = "-DCONDITION=start_result -DSTART_CONDITION=has_backend() -DACTION=copy_label(line)"
+    (host,) = start_toy("program_runner.c", flags, replica=replica)
+    assert "verified" in submit_alert(host, OVERFLOW, BUFFER_OVERFLOW)
+    wait_until(lambda: list_filter_states(host) == ["contained"])
+
+
+def test_gap_of_the_start_alone_contains_no_bug(start_toy):
+    flags = "-DCONDITION=1 -DSTART_CONDITION=has_backend()+has_saved_state() -DACTION=copy_label(line)"
+    (host,) = start_toy("program_runner.c", flags)
+    assert run_session(host.port, b"crate") == [b"EXIT 0"]
+    assert "verified" in submit_alert(host, OVERFLOW, BUFFER_OVERFLOW)
+    # One job derives the input filter, and the other reviews the start.
+    wait_for_service(host, lambda status: status["sandbox_jobs"]["derivation"]["job_count"] >= 2)
+    assert list_filter_states(host) == ["enforced"]
 
 
 def test_proof_behind_a_file_that_the_host_lacks_too_blocks_input(start_toy):
@@ -351,6 +461,16 @@ def test_screening_leaves_a_bug_behind_a_stub_to_its_execution_filter(start_toy,
             assert run_session(host.port, OVERFLOW) == [b"REFUSED"]
             assert list_filter_states(host) == ["contained", "enforced"]
         assert host.read_events("service_crashed") == []
+
+
+def test_screening_passes_input_that_overflows_only_without_a_file(start_toy):
+    flags = "-DCONDITION=length<99||access(DATA_PATH,R_OK)"
+    flags += " -DACTION=(length<99?print_label:copy_label)(line)"
+    (host,) = start_toy("program_runner.c", flags, skip_screening="never")
+    send_trigger(host, TRIGGERS["print_label"])
+    wait_for_coverage(host)
+    assert run_session(host.port, OVERFLOW) == [b"REFUSED"]
+    assert list_filter_states(host) == ["contained", "enforced"]
 
 
 def test_hijack_behind_an_unknown_helper_is_contained_without_a_live_crash(start_toy, data_path):

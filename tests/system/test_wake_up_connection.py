@@ -1,15 +1,11 @@
 """A stopping service reaches its own listener, although the guard owns the address."""
 
-import os
-import re
 import signal
 import socket
 
 import pytest
 
 from harness.cluster import wait_until
-from tests.system.systemd_host import create_systemd_host
-from tests.system.wrapped_units import wrap_unit
 
 # At a stop signal it runs WAKE_UP to interrupt its accept, and then saves its records. Each
 # client has a thread, because a gate can close between a client's connection and its request.
@@ -42,13 +38,6 @@ with open("records", "ab") as file:
     file.writelines(records)
 """
 WAKE_UP = "socket.create_connection(address).close()"
-UNIT = """[Service]
-User=www-data
-StateDirectory=store
-WorkingDirectory=/var/lib/store
-ExecStart=/usr/bin/python3 /opt/server.py 127.0.0.1 7000
-TimeoutStopSec=10
-"""
 
 
 def send_request(port, request):
@@ -110,99 +99,22 @@ def test_wake_up_connection_reaches_a_wildcard_listener(create_cluster, tmp_path
     assert (tmp_path / "store/records").read_text() == "record"
 
 
-def test_process_without_the_listener_still_connects_to_the_guard(create_cluster, tmp_path):
-    client = "import socket; print(socket.create_connection({address}).getpeername()[1])"
-    command = f"[sys.executable, '-c', f'{client}']"
-    wake_up = f"records.append(subprocess.check_output({command})); {WAKE_UP}"
-    host = start_store(create_cluster, tmp_path / "store", wake_up)
-    host.run("service", "restart", "store")
-    wait_for_second_run(host)
-    assert (tmp_path / "store/records").read_text() == f"record{host.port}\n"
-
-
 def test_running_service_still_connects_to_the_guard(create_cluster, tmp_path):
     host = start_store(create_cluster, tmp_path / "store")
     assert int(send_request(host.port, b"peer")) == host.port
 
 
-def test_stopping_service_that_expects_a_proxy_header_connects_to_the_guard(
-    create_cluster, tmp_path
-):
-    wake_up = 'records[:] = [b"%d" % socket.create_connection(address).getpeername()[1]]'
-    (host,) = cluster = create_cluster(1)
-    (tmp_path / "store").mkdir()
-    (tmp_path / "store/records").touch()
-    (tmp_path / "store/server.py").write_text(SERVER_SOURCE.replace("WAKE_UP", wake_up))
-    host.add_service(
-        name="store",
-        listen=host.listen,
-        command=["/usr/bin/python3", "server.py", "127.0.0.1", str(host.port)],
-        working_directory=str(tmp_path / "store"),
-        service_port=host.port,
-        stop_timeout="5s",
-        client_address="proxy-v1",
-    )
-    cluster.start()
-    host.run("service", "restart", "store")
-    wait_for_second_run(host)
-    assert (tmp_path / "store/records").read_text() == str(host.port)
-
-
-def send_unit_request(host, text):
-    script = f"exec 3<>/dev/tcp/127.0.0.1/7000; printf {text} >&3; cat <&3"
-    return host.run_shell(f"timeout 3 bash -c '{script}'", check=False).stdout
-
-
-@pytest.mark.skipif(os.geteuid() != 0, reason="the units run as several users")
-@pytest.mark.parametrize("setting", ["", "KillSignal=SIGINT"], ids=["SIGTERM", "SIGINT"])
-def test_wake_up_connection_passes_a_closed_gate(package_path, tmp_path, setting):
-    with create_systemd_host(package_path, tmp_path) as host:
-        host.write_file("/opt/server.py", SERVER_SOURCE.replace("WAKE_UP", WAKE_UP))
-        host.write_file("/etc/systemd/system/store.service", UNIT + setting)
-        host.start_unit("store tocsin")
-        wait_until(lambda: send_unit_request(host, "ping"))
-        wrap_unit(host, "store")
-        host.run_shell("sed -i /^mode/d /etc/tocsin/tocsin.toml")
-        host.run("config", "reload")
-        wait_until(lambda: send_unit_request(host, "ping"))
-        assert send_unit_request(host, "record") == "ok"
-        host.run_shell("systemctl stop tocsin")
-        wait_until(lambda: not send_unit_request(host, "ping"))
-        host.run_shell("systemctl stop store")
-        assert host.run_shell("cat /var/lib/store/records").stdout == "record"
-
-
 # The server saves only at the request "shutdown", which the wrapper's client sends at SIGTERM.
-@pytest.mark.skipif(os.geteuid() != 0, reason="the units run as several users")
-def test_service_that_survives_sigterm_connects_to_the_guard_again(package_path, tmp_path):
-    with create_systemd_host(package_path, tmp_path) as host:
-        reload_statement = "is_stopping = False; open('reloaded', 'w').close()"
-        source = SERVER_SOURCE.replace("is_stopping = True\nWAKE_UP", reload_statement)
-        host.write_file("/opt/server.py", source)
-        settings = "TimeoutStopSec=2\nKillSignal=SIGINT\nExecReload=/bin/kill -TERM $MAINPID\n"
-        host.write_file("/etc/systemd/system/store.service", UNIT + settings)
-        host.start_unit("tocsin store")
-        wait_until(lambda: send_unit_request(host, "ping"))
-        wrap_unit(host, "store")
-        text = re.sub("^stop_timeout.*\n", "", host.config_path.read_text(), flags=re.MULTILINE)
-        text = text.replace("\nservice_port =", '\nstop_timeout = "2s"\nservice_port =')
-        host.config_path.write_text(text)
-        host.run("config", "reload")
-        host.run_shell("systemctl restart store")
-        wait_until(lambda: send_unit_request(host, "ping"))
-        host.run_shell("rm -f /var/lib/store/reloaded; systemctl reload store")
-        wait_until((host.root / "var/lib/store/reloaded").exists)
-        wait_until(lambda: send_unit_request(host, "peer") == "7000")
-
-
 SHUTDOWN_SERVER_SOURCE = """
-import signal, socket, sys
+import os, signal, socket, sys
 signal.signal(signal.SIGTERM, signal.SIG_IGN)
 listener, records = socket.create_server(("127.0.0.1", int(sys.argv[1]))), []
 while True:
     with listener.accept()[0] as client, client.makefile("rb") as reader:
         if (request := reader.readline()).startswith(b"PROXY "):
             request = reader.readline()
+        elif os.environ["NEEDS_HEADER"]:
+            continue
         if request == b"shutdown\\n":
             break
         records += [request] * (request != b"ping\\n")
@@ -229,15 +141,14 @@ trap '/usr/bin/python3 client.py "$1"; wait; exit' TERM
 /usr/bin/python3 server.py "$1" &
 wait
 """
-KNOWN_ISSUE = pytest.mark.xfail(raises=AssertionError, reason="see Known issues in README.md")
 
 
 @pytest.mark.parametrize(
     "case",
-    ["restart", "proxy_header", *PREPARATION_BY_CASE, pytest.param("reload", marks=KNOWN_ISSUE)],
+    ["restart", "proxy_header", *PREPARATION_BY_CASE, "reload", "agent_stop", "closed_gate"],
 )
 def test_shutdown_client_of_a_wrapper_reaches_the_server(create_cluster, tmp_path, case):
-    (host,) = cluster = create_cluster(1)
+    host, *peers = cluster = create_cluster(3 if case == "closed_gate" else 1)
     directory = tmp_path / "store"
     directory.mkdir()
     (directory / "server.py").write_text(SHUTDOWN_SERVER_SOURCE)
@@ -252,13 +163,21 @@ def test_shutdown_client_of_a_wrapper_reaches_the_server(create_cluster, tmp_pat
         working_directory=str(directory),
         stop_timeout="5s",
         service_port=host.port,
+        environment=[f"NEEDS_HEADER={'1' * (case == 'proxy_header')}"],
         **({"client_address": "proxy-v1"} if case == "proxy_header" else {}),
     )
     cluster.start()
     assert send_request(host.port, b"record\n") == b"ok"
+    if case == "closed_gate":
+        for peer in peers:
+            peer.stop()
+        host.wait_for_status(lambda status: not status["serving"])
     if case == "reload":
-        host.append_config('environment = ["DEPOT=Hull"]\n')
+        host.append_config('allowed_programs = ["gzip"]\n')
         host.run("config", "reload")
+    elif case == "agent_stop":
+        host.stop(signal.SIGTERM)
+        host.start()
     else:
         host.run("service", "restart", "store")
     if case == "second_restart":
@@ -267,3 +186,39 @@ def test_shutdown_client_of_a_wrapper_reaches_the_server(create_cluster, tmp_pat
         (directory / "restarted").touch()
     wait_for_second_run(host)
     assert (directory / "records").read_text() == "record\n"
+
+
+# It saves when a datagram from itself has interrupted its recvfrom.
+DATAGRAM_SERVER_SOURCE = """
+import signal, socket, sys, threading
+signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGTERM})
+address, listener = ("127.0.0.1", int(sys.argv[1])), socket.socket(type=socket.SOCK_DGRAM)
+listener.bind(address)
+thread = threading.Thread(target=listener.recvfrom, args=[64])
+thread.start()
+signal.sigwait({signal.SIGTERM})
+with socket.socket(type=socket.SOCK_DGRAM) as sender:
+    WAKE_UP
+thread.join()
+open("saved", "w").close()
+"""
+
+
+@pytest.mark.parametrize(
+    "wake_up", ['sender.sendto(b"!", address)', 'sender.connect(address); sender.send(b"!")']
+)
+def test_wake_up_datagram_reaches_a_stopping_service(create_cluster, tmp_path, wake_up):
+    (host,) = cluster = create_cluster(1)
+    (tmp_path / "store").mkdir()
+    source = DATAGRAM_SERVER_SOURCE.replace("WAKE_UP", wake_up)
+    host.add_service(
+        name="store",
+        listen=host.listen,
+        protocol="udp",
+        command=["/usr/bin/python3", "-c", source, str(host.port)],
+        working_directory=str(tmp_path / "store"),
+        service_port=host.port,
+    )
+    cluster.start()
+    host.stop(signal.SIGTERM)
+    assert (tmp_path / "store/saved").exists()

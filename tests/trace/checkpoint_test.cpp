@@ -1,12 +1,16 @@
 // A restored replica must be indistinguishable from one that has seen no input.
 
+#include "sandbox/linux/checkpoint/checkpoint.h"
+
 #include <gmock/gmock.h>
 #include <sys/rseq.h>
 
 #include <numeric>
 #include <random>
 
+#include "platform/clock.h"
 #include "platform/linux/io/open_file.h"
+#include "platform/linux/process/procfs.h"
 #include "platform/linux/process/ptrace_step.h"
 #include "tests/trace/traced_service.h"
 
@@ -102,7 +106,7 @@ TEST(Checkpoint, restores_advanced_clocks) {
   TracedService service = start_stateful_fixture("tcp");
   const ProcessState initial_state = read_next_replica_state(service);
   ReplayOptions options{.skips_long_sleeps = true};
-  options.conditions = {.ends_long_sleeps = true, .advances_clocks = true};
+  options.conditions = {.advances_clocks = true};
   EXPECT_THAT(replay_restorably(service, {"sleep", "sleep"}, options).replies,
               ElementsAre("1", "2"));
   expect_equal_states(read_next_replica_state(service), initial_state);
@@ -125,15 +129,28 @@ TEST(Checkpoint, gives_the_same_trace_after_random_sessions) {
   TracedService service = start_stateful_fixture("tcp");
   const Session session(kReversibleCommands.begin(), kReversibleCommands.end());
   const Trace expected = service.trace_session(session);
-  const ProcessState initial_state = read_next_replica_state(service);
+  ProcessState initial_state = read_next_replica_state(service);
+  // Only max_cpu_time may replace the replica. It includes the time that a hypervisor steals.
+  const auto trace_session = [&](const Session& commands, const TraceOptions& options = {}) {
+    const Duration cpu_time = read_process_cpu_time(std::stoi(initial_state.at("task_id")));
+    const TimePoint start_time = get_current_time();
+    Trace trace = service.trace_session(commands, options);
+    const Duration run_duration = get_current_time() - start_time;
+    const ProcessState state = read_next_replica_state(service);
+    if (state.at("task_id") != initial_state.at("task_id")) {
+      EXPECT_GT(cpu_time + run_duration, CheckpointLimits().max_cpu_time);
+      initial_state = state;
+    }
+    expect_equal_states(state, initial_state);
+    return trace;
+  };
   for (unsigned seed = 0; seed < 20; ++seed) {
     std::mt19937 generator(seed);
     Session commands(1 + generator() % 5);
     for (Bytes& command : commands) command = session[generator() % session.size()];
-    service.trace_session(commands, {.half_close = generator() % 2 == 0});
+    trace_session(commands, {.half_close = generator() % 2 == 0});
   }
-  const Trace actual = service.trace_session(session);
-  expect_equal_states(read_next_replica_state(service), initial_state);
+  const Trace actual = trace_session(session);
   EXPECT_EQ(actual.replies, expected.replies);
   EXPECT_EQ(actual.conditions.size(), expected.conditions.size());
   const Bytes input = std::accumulate(session.begin(), session.end(), Bytes());

@@ -17,7 +17,7 @@ add_library(tocsin_pool_fixture INTERFACE)
 target_link_libraries(tocsin_pool_fixture INTERFACE tocsin_worker)
 add_dependencies(tocsin_pool_fixture decoding-service tocsin-worker toys)
 
-tocsin_add_tests(verifier DEPENDS tocsin_pool_fixture tocsin_verifier z)
+tocsin_add_tests(verifier DEPENDS tocsin_pool_fixture tocsin_replica_backend tocsin_verifier z)
 add_dependencies(verifier_tests overflowing-dynamic overflowing-static)
 tocsin_add_executable(verifier-benchmark
   SOURCES ${PROJECT_SOURCE_DIR}/benchmarks/verifier_benchmark.cpp

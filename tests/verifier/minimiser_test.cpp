@@ -25,7 +25,8 @@ class MinimiserTest : public testing::Test, public ReplayBackend {
                                       const RunLimits& /*limits*/) override {
     if (++run_count_ == failed_run_number_) return make_error("the replica did not start");
     ReplayOutcome outcome{.sent_script = script, .sent_message_count = script.messages.size()};
-    if (concatenate_messages(script.messages).ends_with("SETUPTRIGGER"))
+    if (concatenate_messages(script.messages).ends_with("SETUPTRIGGER") &&
+        script.messages.front().starts_with(needed_text_))
       outcome.end = ReplayEnd::Crash;
     if (depends_on_heap_layout_) outcome.code_location = std::to_string(script.messages.size());
     return outcome;
@@ -43,10 +44,32 @@ class MinimiserTest : public testing::Test, public ReplayBackend {
 
   ServiceProfile profile_;
   ReplicaSettings settings_;
+  Bytes needed_text_;
   int run_count_ = 0;
   int failed_run_number_ = 0;
   bool depends_on_heap_layout_ = false;
 };
+
+TEST_F(MinimiserTest, overwrites_a_value_despite_an_inconclusive_run) {
+  Replayer replayer(*this, {});
+  failed_run_number_ = 2;
+  const ReplayScript script{{"pass=hidden", "SETUP", "TRIGGER"}};
+  const auto blanked =
+      blank_unneeded_words(replayer, replayer.observe_script(script, true).value(), {}, {});
+  ASSERT_TRUE(blanked);
+  EXPECT_THAT(blanked->input, Not(testing::HasSubstr("hidden")));
+  EXPECT_FALSE(replayer.has_untried_values());
+}
+
+TEST_F(MinimiserTest, reports_values_that_the_trial_limit_leaves_untried) {
+  Replayer replayer(*this, {});
+  needed_text_ = "name=";
+  for (int number = 1000; number < 1300; ++number) needed_text_ += fmt::format("q{};", number);
+  const ReplayScript script{{needed_text_ + " SETUPTRIGGER"}};
+  std::ignore =
+      blank_unneeded_words(replayer, replayer.observe_script(script, true).value(), {}, {});
+  EXPECT_TRUE(replayer.has_untried_values());
+}
 
 TEST_F(MinimiserTest, drops_another_connection_despite_an_inconclusive_run) {
   failed_run_number_ = 2;

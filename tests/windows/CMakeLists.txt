@@ -23,3 +23,10 @@ endforeach()
 set_target_properties(non-ascii-service PROPERTIES OUTPUT_NAME "modèle 東")
 set_target_properties(scanned-plugin PROPERTIES
   RUNTIME_OUTPUT_DIRECTORY ${pattern_directory}/plugins)
+
+add_executable(managed-service managed_service.c fixture_service.c)
+target_compile_options(managed-service PRIVATE -O2 -Wall -Wextra -Dmain=run_fixture)
+target_link_options(managed-service PRIVATE -s)
+target_link_libraries(managed-service PRIVATE ws2_32)
+set_target_properties(managed-service PROPERTIES
+  RUNTIME_OUTPUT_DIRECTORY "${PROJECT_BINARY_DIR}/bin/fixtures/managed service")

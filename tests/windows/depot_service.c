@@ -1,16 +1,23 @@
 // depot-service PORT [WAIT | tcp PORT | udp PORT | back-end PORT | tls CERTIFICATE KEY]:
 // a line service with one planted overflow, which the command R reaches. The mode puts the overflow
 // in a worker that polls its queue, or behind a second port, a back end or TLS. WAIT is how that
-// worker waits: queue, sleep, timer, select, poll, absolute, thread-pool or timer-queue.
+// worker waits: queue, sleep, timer, select, poll, absolute, thread-pool, timer-queue or
+// slow-queue.
+// The variable CONDITION makes the overflow depend on the file enabled.txt: it needs "file",
+// "listing", "start-file" or "no-file". "long-sleep" delays it. With CONNECT_EX set, that function
+// reaches the back end.
 #include <openssl/ssl.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <winsock2.h>
+// This needs <winsock2.h>.
+#include <mswsock.h>
 
 #define OWN_FRAME __attribute__((noipa))
+enum { LONG_POLL_INTERVAL_MS = 2000 };
 enum { BUFFER_BYTES = 32, MAX_REQUEST_BYTES = 1024, POLL_INTERVAL_MS = 100 };
-enum { SLOW_POLL_INTERVAL_MS = 240, FILETIME_UNITS_PER_MS = 10000 };
+enum { SLOW_POLL_INTERVAL_MS = 240, FILETIME_UNITS_PER_MS = 10000, LONG_SLEEP_MS = 3600000 };
 
 static volatile LONG request_count;
 static const char* mode = "";
@@ -18,12 +25,15 @@ static int second_port;
 static SSL_CTX* tls_context;
 static char job[MAX_REQUEST_BYTES];
 static volatile size_t job_length;
+static HANDLE job_event;
+static BOOL had_file_at_start;
 
 static BOOL is_mode(const char* name) { return strcmp(mode, name) == 0; }
 
 static BOOL has_polling_worker(void) {
   return is_mode("queue") || is_mode("sleep") || is_mode("timer") || is_mode("select") ||
-         is_mode("poll") || is_mode("absolute") || is_mode("thread-pool") || is_mode("timer-queue");
+         is_mode("poll") || is_mode("absolute") || is_mode("thread-pool") ||
+         is_mode("timer-queue") || is_mode("slow-queue");
 }
 
 OWN_FRAME static void use_buffer(char* buffer) { (void)buffer; }
@@ -56,9 +66,43 @@ static DWORD WINAPI poll_queue(void* event) {
     if (is_mode("poll")) WSAPoll(&(WSAPOLLFD){idle_socket, POLLRDNORM, 0}, 1, POLL_INTERVAL_MS);
     if (is_mode("sleep")) Sleep(POLL_INTERVAL_MS);
     if (is_mode("queue")) WaitForSingleObject(event, POLL_INTERVAL_MS);
+    // A request always arrives halfway through the interval, so no replay finds it by chance.
+    if (is_mode("slow-queue") && WaitForSingleObject(job_event, LONG_POLL_INTERVAL_MS) == 0)
+      WaitForSingleObject(event, LONG_POLL_INTERVAL_MS / 2);
     run_job();
   }
   return 0;
+}
+
+static BOOL is_condition(const char* name) {
+  return getenv("CONDITION") != NULL && strcmp(getenv("CONDITION"), name) == 0;
+}
+
+static BOOL has_file(void) {
+  FILE* file = fopen("enabled.txt", "r");
+  return file != NULL && fclose(file) == 0;
+}
+
+static BOOL is_condition_met(void) {
+  if (is_condition("long-sleep")) Sleep(LONG_SLEEP_MS);
+  if (is_condition("listing")) return FindClose(FindFirstFileA("*.txt", &(WIN32_FIND_DATAA){0}));
+  if (is_condition("file")) return has_file();
+  if (is_condition("no-file")) return !has_file();
+  return !is_condition("start-file") || had_file_at_start;
+}
+
+static BOOL connect_to_server(SOCKET server, const struct sockaddr_in* address) {
+  if (getenv("CONNECT_EX") == NULL)
+    return connect(server, (const struct sockaddr*)address, sizeof *address) == 0;
+  LPFN_CONNECTEX connect_ex = NULL;
+  DWORD length = 0, flags = 0;
+  OVERLAPPED operation = {0};
+  WSAIoctl(server, SIO_GET_EXTENSION_FUNCTION_POINTER, &(GUID)WSAID_CONNECTEX, sizeof(GUID),
+           &connect_ex, sizeof connect_ex, &length, NULL, NULL);
+  bind(server, &(struct sockaddr){.sa_family = AF_INET}, sizeof *address);
+  return (connect_ex(server, (const void*)address, sizeof *address, NULL, 0, NULL, &operation) ||
+          WSAGetLastError() == ERROR_IO_PENDING) &&
+         WSAGetOverlappedResult(server, &operation, &length, TRUE, &flags);
 }
 
 // The back end gets the label of the command V, and only a constant for R.
@@ -67,7 +111,7 @@ static BOOL is_accepted_by_back_end(const char* request, int length) {
   struct sockaddr_in address = {.sin_family = AF_INET, .sin_port = htons(second_port)};
   address.sin_addr.s_addr = htonl(INADDR_LOOPBACK);
   char reply = 0;
-  if (connect(server, (const struct sockaddr*)&address, sizeof address) == 0) {
+  if (connect_to_server(server, &address)) {
     send(server, request, *request == 'V' ? length : 1, 0);
     recv(server, &reply, 1, 0);
   }
@@ -80,9 +124,11 @@ OWN_FRAME static long run_request(const char* request, int length, int port) {
   if (*request != 'R' && *request != 'V') return request_count;
   if ((is_mode("tcp") || is_mode("udp")) && port != second_port) return -1;
   if (is_mode("back-end") && !is_accepted_by_back_end(request, length)) return -1;
+  if (!is_condition_met()) return -1;
   if (has_polling_worker()) {
     memcpy(job, request + 1, length - 2);
     job_length = length - 2;
+    SetEvent(job_event);
   } else {
     overwrite_return_address(request + 1, length - 2);
   }
@@ -94,6 +140,7 @@ static void start_thread(LPTHREAD_START_ROUTINE function, void* parameter) {
 }
 
 static void start_worker(void) {
+  job_event = CreateEventA(NULL, FALSE, FALSE, NULL);
   if (is_mode("thread-pool")) {
     SetThreadpoolTimer(CreateThreadpoolTimer((void*)run_job, NULL, NULL), &(FILETIME){0},
                        SLOW_POLL_INTERVAL_MS, 0);
@@ -189,6 +236,7 @@ int main(int argument_count, char** arguments) {
         SSL_CTX_use_PrivateKey_file(tls_context, get_utf8_argument(4), SSL_FILETYPE_PEM) != 1)
       return 3;
   }
+  had_file_at_start = is_condition("start-file") && has_file();
   if (has_polling_worker()) start_worker();
   struct Channel* server = open_port(SOCK_STREAM, atoi(arguments[1]));
   if (is_mode("tcp")) start_thread(accept_clients, open_port(SOCK_STREAM, second_port));

@@ -129,6 +129,8 @@ int main(int argument_count, char** arguments) {
   }
   if (!is_tcp) return (int)serve_socket((void*)listener);
   listen(listener, SOMAXCONN);
+  // Wine's table of sockets names the owner only after a call that needs the Linux descriptor.
+  setsockopt(listener, IPPROTO_TCP, TCP_NODELAY, (const char*)&is_tcp, sizeof is_tcp);
   for (;;)
     CloseHandle(CreateThread(NULL, 0, serve_socket, (void*)accept(listener, NULL, NULL), 0, NULL));
 }

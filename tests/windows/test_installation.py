@@ -1,14 +1,14 @@
-"""The shipped programs, whose confinement self-test must fail under Wine."""
+"""The installer and the shipped programs, which start no replica under Wine."""
 
 import json
-import re
 import shutil
 import subprocess
 
 import pytest
 
 from harness.cluster import ROOT_DIRECTORY, Cluster, wait_until
-from tests.windows.wine import WINDOWS_DIRECTORY, WINE, exchange, run_wine
+from tests.system.joined_fleet import JoinedFleet
+from tests.windows.wine import WINE, exchange, run_wine
 from toys import load_toys
 
 PING = b"\0\0\0\1P"
@@ -84,19 +84,18 @@ def test_installed_service_only_relays_and_can_be_upgraded(tmp_path, install_dir
         exchange(windows_host, PING)
 
 
-def test_self_test_fails_and_starts_no_replica():
-    result = run_wine(WINDOWS_DIRECTORY / "tocsin.exe", "selftest", check=False)
-    assert result.returncode == 1
-    assert "PASS a worker is neither SYSTEM nor an administrator" in result.stdout
-    assert "FAIL it can open neither a key nor a store" in result.stdout
-    # The error comes from the broker.
-    assert re.search("FAIL a confined probe .*: this system has no AppContainers", result.stdout)
-    assert "PASS three agents connect" in result.stdout
-    expected_error = "the confinement self-test failed: a worker can open .*[.]key"
-    assert re.search(f"FAIL each starts a replica: {expected_error}", result.stdout)
-
-
-def test_self_test_passes_the_main_job_with_replicas_in_linux_namespaces():
-    command = [WINDOWS_DIRECTORY / "wine/run-wine.sh", "host", "tocsin.exe", "selftest"]
-    output = subprocess.run(command, capture_output=True, text=True, timeout=600).stdout
-    assert (output.count("FAIL"), output.count("PASS")) == (2, 6), output
+def test_join_starts_the_installed_service_or_a_detached_agent(
+    tmp_path, install_directory, request
+):
+    fleet = JoinedFleet(tmp_path / "fleet")
+    request.addfinalizer(fleet.close)
+    install_package(tmp_path, "1.0.0")
+    program_path = install_directory / "tocsin.exe"
+    directory = f"Z:{tmp_path}/detached"
+    for name, options in {"packaged": [], "detached": ["--directory", directory]}.items():
+        options += ["--name", name, "--port", fleet.ports.reserve_ports()]
+        token = fleet.create_token()["token"]
+        assert "has joined" in run_wine(program_path, "join", token, *options).stdout
+    for options in ([], ["-c", f"{directory}/tocsin.toml"]):
+        assert json.loads(run_wine(program_path, "status", "--json", *options).stdout)["host"]
+    fleet.wait_for_names(["first", "packaged", "detached"])

@@ -11,6 +11,7 @@ from harness.cluster import run_tocsin
         "--hostile 0.3",
         "--hostile 0.3 --windows-origin",
         "--toy telemetry --windows-origin",
+        "--hostile 0.3 --windows-origin --windows-service",
         "--fault crash:windows:saved:saved+1s",
         "--fault empty-disk:windows:saved:saved+1s",
         "--fault partition:windows:0s:6s",

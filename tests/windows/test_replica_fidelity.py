@@ -113,6 +113,15 @@ def test_overflow_behind_a_timer_with_absolute_due_times_is_proved(cluster, mode
     wait_until(lambda: exchange(host, b"Rbenign\n") == b"0\n")
 
 
+def test_overflow_in_a_worker_that_polls_at_a_long_interval_is_proved(cluster):
+    for host in cluster.hosts[:2]:
+        add_service(host, "slow-queue")
+    cluster.start()
+    exchange(cluster.hosts[0], make_overflow(b"R"))
+    for host in cluster.hosts[:2]:
+        host.wait_for_filter_count()
+
+
 @pytest.fixture
 def back_end_port():
     """A back end that accepts requests of up to 16 bytes."""
@@ -138,9 +147,10 @@ def add_back_end_service(host, port, **settings):
     )
 
 
-def test_service_with_a_back_end_stub_can_be_verified(cluster, back_end_port):
+@pytest.mark.parametrize("environment", [[], ["CONNECT_EX=1"]], ids=["connect", "ConnectEx"])
+def test_service_with_a_back_end_stub_can_be_verified(cluster, back_end_port, environment):
     host = cluster.hosts[0]
-    add_back_end_service(host, back_end_port)
+    add_back_end_service(host, back_end_port, environment=environment)
     start_and_assert_can_verify(cluster, host)
     exchange(host, make_overflow(b"R"))
     assert_is_proved(host)

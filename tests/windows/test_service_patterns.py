@@ -74,7 +74,8 @@ def test_way_of_waiting_prevents_neither_proof_nor_screening(cluster, mode):
 
 
 def start_screened_service(cluster, mode="threads"):
-    (host,) = start_services(cluster, mode)
+    # On a slow machine a burst of subscribers would otherwise count as an overload, and skip it.
+    (host,) = start_services(cluster, mode, skip_screening="never")
     exchange(host, make_overflow(b"R"))
     wait_until_covered(host)
     wait_until(lambda: exchange(host, b"Rbenign\n") == b"0\n")

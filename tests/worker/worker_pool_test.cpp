@@ -89,6 +89,7 @@ TEST(WorkerPool, falls_back_to_exact_match_when_tracing_or_derivation_kills_work
     PoolFixture fixture(make_faulty_options(fault));
     const Alert alert = make_label_alert();
     ASSERT_TRUE(has_verdict(fixture.check_alert(alert), Verdict::Verified)) << fault;
+    EXPECT_THAT(std::exchange(fixture.filter->substitute, {}), HasSubstr("the audit has failed"));
     EXPECT_EQ(encode_filter(*fixture.filter),
               encode_filter(make_exact_match_filter(alert.type, "toy+0x1", alert.messages)));
   }
@@ -194,7 +195,8 @@ TEST(SelfTest, passes_only_when_probe_gets_expected_reply) {
   options.replica_spec.settings.probe_request = freight::encode_request('P');
   options.replica_spec.settings.probe_reply = "PONG";
   const SelfTestResult result = run_self_test(options);
-  EXPECT_TRUE(result.has_started && result.has_answered && result.is_traceable) << result.error;
+  EXPECT_TRUE(result.has_started && result.reach == ReplayReach::End && result.is_traceable)
+      << result.error;
   options.replica_spec.settings.probe_reply = "OTHER";
   EXPECT_THAT(run_self_test(options).error, HasSubstr("probe_reply=\"OTHER\""));
 }

@@ -11,6 +11,7 @@ from toys.traffic import UNMAPPED_ADDRESS
 CONFIGURATION = """
 ServerName depot
 Listen 80
+DocumentRoot .
 User nobody
 Group nogroup
 PidFile pid

@@ -1,5 +1,6 @@
 # tocsin_add_toy_module(NAME [INCLUDE_DIRECTORY...])
-# Builds parcel.c into bin/toys/NAME.so, a module for a real daemon, if the daemon's headers exist.
+# Builds NAME.c, or else parcel.c, into bin/toys/NAME.so, a module for a real daemon, if the
+# daemon's headers exist.
 function(tocsin_add_toy_module name)
   foreach(directory IN LISTS ARGN)
     file(GLOB headers CONFIGURE_DEPENDS ${directory}/*.h)
@@ -7,7 +8,11 @@ function(tocsin_add_toy_module name)
       return()
     endif()
   endforeach()
-  add_library(${name} MODULE parcel.c)
+  set(source parcel.c)
+  if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/${name}.c)
+    set(source ${name}.c)
+  endif()
+  add_library(${name} MODULE ${source})
   target_include_directories(${name} SYSTEM PRIVATE ${ARGN})
   target_compile_options(${name} PRIVATE -std=gnu17 -Wall -Wextra -O2 ${TOY_UNPROTECTED_FLAGS})
   target_link_options(${name} PRIVATE -s)

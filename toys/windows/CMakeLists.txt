@@ -27,9 +27,12 @@ endfunction()
 
 # One trigger must fit both systems. Without callee-saved registers the return address has the same
 # offset as on Linux. The marker function comes first in the code, which starts at 0x10000000.
-tocsin_add_windows_toy(freightd SOURCES freight/main.c freight/requests.c
-  FLAGS -O2 -DFREIGHT_MARKER_SECTION=".init"
-    -Wl,--image-base=0x0fff0000,--section-alignment=0x10000,--disable-dynamicbase)
+set(freight_flags -O2 -DFREIGHT_MARKER_SECTION=".init"
+  -Wl,--image-base=0x0fff0000,--section-alignment=0x10000,--disable-dynamicbase)
+tocsin_add_windows_toy(freightd SOURCES freight/main.c freight/requests.c FLAGS ${freight_flags})
+tocsin_add_windows_toy(service-freightd
+  SOURCES freight/main.c freight/requests.c windows/service_main.c
+  FLAGS ${freight_flags} -Dmain=run_toy)
 set(saved_registers rbx rbp rsi rdi r12 r13 r14 r15)
 list(TRANSFORM saved_registers PREPEND -ffixed-)
 set_source_files_properties(../freight/requests.c PROPERTIES COMPILE_OPTIONS "${saved_registers}")

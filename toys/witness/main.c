@@ -43,8 +43,14 @@ static bool can_access_resource(uint8_t opcode, const char* name) {
   if (descriptor < 0) return false;
   const struct sockaddr_in address = {
       .sin_family = AF_INET, .sin_port = htons(number), .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  // A connection that reaches a replica's stub instead has another peer.
+  struct sockaddr_in peer = {0};
+  socklen_t peer_bytes = sizeof(peer);
   const bool is_accessible =
-      opcode == 'F' || connect(descriptor, (const struct sockaddr*)&address, sizeof(address)) == 0;
+      opcode == 'F' ||
+      (connect(descriptor, (const struct sockaddr*)&address, sizeof(address)) == 0 &&
+       getpeername(descriptor, (struct sockaddr*)&peer, &peer_bytes) == 0 &&
+       peer.sin_addr.s_addr == address.sin_addr.s_addr);
   close(descriptor);
   return is_accessible;
 }

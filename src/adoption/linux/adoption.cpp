@@ -7,20 +7,18 @@
 #include <csignal>
 #include <nlohmann/json.hpp>
 
-#include "adoption/linux/config_editing.h"
-#include "adoption/linux/replica_files.h"
-#include "adoption/linux/wrapped_unit.h"
+#include "adoption/allowed_networks.h"
+#include "adoption/config_editing.h"
+#include "adoption/linux/service_list.h"
+#include "common/template_unit.h"
+#include "config/applied_policy.h"
+#include "discovery/linux/service_names.h"
 #include "loader/linux/control_group.h"
 #include "loader/linux/loader_client.h"
 #include "platform/linux/confinement/namespaces.h"
 
 namespace tocsin {
 namespace {
-
-// JSON's strings and arrays of strings are also TOML's.
-std::string format_toml_value(const nlohmann::json& value) {
-  return value.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
-}
 
 // The operator may be connected through the very service that changes. An interrupted change could
 // leave a configuration that differs from the agent's.
@@ -58,25 +56,30 @@ const ServiceConfig* find_unit_service(const Config& config, const std::string& 
   return service == config.services.end() ? nullptr : &*service;
 }
 
+// A scope is named after its program, which only discovery knows.
+std::string find_default_name(const Config& config, const std::string& unit_name) {
+  const auto no_services = nlohmann::json::array();
+  if (unit_name.ends_with(".scope")) {
+    for (const auto& service : discover_services(config, no_services).value_or(no_services)) {
+      if (service.at("unit") == unit_name) return service.at("name");
+    }
+  }
+  return choose_service_name(unit_name, "", list_service_names(config));
+}
+
 std::string format_service_table(const AdoptionPlan& plan, const AdoptionChoices& choices,
-                                 GuardMode mode, const SessionFiles& files) {
+                                 GuardMode mode) {
   std::string table = fmt::format("[[service]]\nname = {}\nunit = {}\nmode = \"{}\"\n",
                                   format_toml_value(plan.service_name),
                                   format_toml_value(plan.unit_name), to_string(mode));
-  if (std::vector<std::string> networks = choices.allowed_networks; !networks.empty()) {
-    networks.insert(networks.end(), {"127.0.0.0/8", "::1/128"});
-    table += fmt::format("allow = {}\n", format_toml_value(networks));
-  }
-  table += fmt::format("\n[service.replica]\nfiles = {}\n", format_toml_value(files.paths));
-  // The live service starts its helpers once, and a replica in each replay.
-  if (files.has_helper_programs) table += "replay_cpu_limit = \"5s\"\nreplay_timeout = \"15s\"\n";
+  table += format_allow_setting(choices.allowed_networks);
   return table;
 }
 
 // Makes the agent and the loader follow the file, which has one attached service less.
 Result<> detach_removed_service(const AdoptionContext& context) {
   if (context.is_agent_running()) TOCSIN_RETURN_IF_ERROR(context.reload_agent());
-  TOCSIN_ASSIGN_OR_RETURN(config, load_config(context.config_path));
+  TOCSIN_ASSIGN_OR_RETURN(config, load_config_with_policy(context.config_path));
   if (may_have_attachments(config.loader_socket))
     TOCSIN_RETURN_IF_ERROR(call_loader(config.loader_socket, make_detachment_request(config)));
   return {};
@@ -87,33 +90,28 @@ Result<> detach_removed_service(const AdoptionContext& context) {
 Result<AdoptionPlan> plan_adoption(const std::string& unit_name, const AdoptionChoices& choices,
                                    const Path& config_path) {
   TOCSIN_RETURN_IF_ERROR(check_root(unit_name));
-  TOCSIN_ASSIGN_OR_RETURN(config, load_config(config_path));
+  TOCSIN_ASSIGN_OR_RETURN(config, load_config_with_policy(config_path));
   TOCSIN_ASSIGN_OR_RETURN(unit, check_unit(config.loader_socket, unit_name));
   AdoptionPlan plan{unit.unit(), choices.service_name};
   if (const ServiceConfig* service = find_unit_service(config, plan.unit_name)) {
     if ((!plan.service_name.empty() && plan.service_name != service->name) ||
         choices.mode.value_or(service->guard.mode) != service->guard.mode) {
-      return make_error(R"(unit={} is adopted with name="{}" and mode="{}"; edit its table in {})",
-                        plan.unit_name, service->name, to_string(service->guard.mode),
-                        config_path.native());
+      return make_error(
+          R"(unit={} is adopted with name="{}" and mode="{}"; edit its table in {}, or the policy)",
+          plan.unit_name, service->name, to_string(service->guard.mode), config_path.native());
     }
+    TOCSIN_RETURN_IF_ERROR(check_allow_setting(choices.allowed_networks, service->guard.allow));
     return AdoptionPlan{plan.unit_name, service->name};
   }
-  if (is_wrapped_unit(plan.unit_name))
-    return make_error("unit={} already runs under `tocsin exec`; use --undo first", plan.unit_name);
-  if (!has_cgroup_processes(unit.cgroup_directory())) {
+  if (!has_cgroup_processes(unit.cgroup_directory()) && !is_template_unit(plan.unit_name)) {
     return make_error(
         "unit={} has no running process; start it, or name its instance (NAME@INSTANCE)",
         plan.unit_name);
   }
-  if (plan.service_name.empty()) {
-    plan.service_name =
-        plan.unit_name.substr(0, std::min(plan.unit_name.find('@'), plan.unit_name.rfind('.')));
-  }
-  const SessionFiles files = find_session_files(plan.unit_name, unit.cgroup_directory());
+  if (plan.service_name.empty()) plan.service_name = find_default_name(config, plan.unit_name);
   plan.service_table =
-      format_service_table(plan, choices, choices.mode.value_or(GuardMode::Observe), files);
-  plan.observing_table = format_service_table(plan, choices, GuardMode::Observe, files);
+      format_service_table(plan, choices, choices.mode.value_or(GuardMode::Observe));
+  plan.observing_table = format_service_table(plan, choices, GuardMode::Observe);
   TOCSIN_ASSIGN_OR_RETURN(text, read_file(config_path));
   TOCSIN_RETURN_IF_ERROR(
       parse_config(append_unit_table(text, plan.unit_name, plan.service_table), config.path));
@@ -156,7 +154,6 @@ Result<std::string> undo_adoption(const std::string& unit_name, const AdoptionCo
     if (const auto unit = check_unit(config->loader_socket, name)) name = unit->unit();
   }
   ignore_stop_signals();
-  if (is_wrapped_unit(name)) return unwrap_unit(name, context).map([&] { return name; });
 
   const ServiceConfig* const service = config ? find_unit_service(*config, name) : nullptr;
   if (service != nullptr || has_unit_table(text, name)) {
@@ -167,6 +164,12 @@ Result<std::string> undo_adoption(const std::string& unit_name, const AdoptionCo
   }
   const Result<> result = detach_removed_service(context);
   if (!result) TOCSIN_RETURN_IF_ERROR(write_config(context.config_path, text));
+  if (const Result<Config> imposed = load_config_with_policy(context.config_path);
+      result && imposed && find_unit_service(*imposed, name) != nullptr) {
+    return make_error(
+        "the fleet's policy adopts unit={}; change it, or set follow_policy = false in {}", name,
+        context.config_path.native());
+  }
   return result.map([&] { return name; });
 }
 

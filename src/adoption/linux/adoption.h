@@ -18,7 +18,7 @@ struct AdoptionContext {
 };
 
 struct AdoptionChoices {
-  std::string service_name;       // Default: the unit's name without its instance.
+  std::string service_name;       // Default: as in `service discover`.
   std::optional<GuardMode> mode;  // Default: Observe.
   std::vector<std::string> allowed_networks;
 };

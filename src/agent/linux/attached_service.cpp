@@ -10,7 +10,9 @@ namespace {
 using loader_wire::Request;
 
 constexpr Duration kMinRetryDelay = std::chrono::milliseconds(10);
+constexpr Duration kLocationCheckInterval = std::chrono::seconds(1);
 constexpr Duration kMaxRetryDelay = std::chrono::seconds(1);
+constexpr Duration kRestartPollInterval = std::chrono::milliseconds(50);
 
 }  // namespace
 
@@ -70,6 +72,7 @@ void AttachedService::retry_attachment(const Error& error) {
 void AttachedService::handle_attachment(bool was_enforced, Result<LoaderReply> reply) {
   if (!reply) return retry_attachment(reply.error());
   is_attached_ = true;
+  attached_cgroup_ = reply->response.cgroup_directory();
   error_message_.clear();
   if (is_running_) retry_delay_ = {};
   guard_.set_kernel_channel(service_.name(), std::move(reply->descriptor));
@@ -116,9 +119,41 @@ LiveServiceHandlers AttachedService::get_observer_handlers() {
   };
   handlers.on_stopped = [this](const std::string& reason) {
     is_running_ = false;
+    request_restart_after_crash();
+    schedule_location_check();
     handlers_.on_stopped(reason);
   };
   return handlers;
+}
+
+// A unit whose cgroup is empty may be running in another slice.
+void AttachedService::schedule_location_check() {
+  if (service_.unit().empty()) return;
+  location_timer_.expires_after(kLocationCheckInterval);
+  location_timer_.async_wait([this, token = std::weak_ptr(lifetime_token_)](std::error_code error) {
+    if (error || token.expired() || is_running_) return;
+    location_request_.emplace(
+        io_context_, loader_socket_, make_request(Request::CHECK),
+        [this](Result<LoaderReply> reply) {
+          if (reply && is_attached_ && reply->response.cgroup_directory() != attached_cgroup_)
+            retry_attachment({"its unit has moved to another slice"});
+          schedule_location_check();
+        });
+  });
+}
+
+void AttachedService::request_restart_after_crash() {
+  if (!is_attached_ || !service_.is_enforced() || !service_.unit().ends_with(".service")) return;
+  const Request request = make_request(Request::RESTART_AFTER_CRASH);
+  restart_request_.emplace(io_context_, loader_socket_, request, [this](Result<LoaderReply> reply) {
+    if (!reply) spdlog::error("service={}: {}", service_.name(), reply.error().message);
+    if (!reply || !reply->response.is_pending()) return;
+    restart_timer_.expires_after(kRestartPollInterval);
+    restart_timer_.async_wait(
+        [this, token = std::weak_ptr(lifetime_token_)](std::error_code error) {
+          if (!error && !token.expired()) request_restart_after_crash();
+        });
+  });
 }
 
 void AttachedService::send_command(Action action) {

@@ -39,6 +39,8 @@ class AttachedService final : public ServiceController {
   void handle_attachment(bool was_enforced, Result<LoaderReply> reply);
   void handle_observer_channel(Result<LoaderReply> reply);
   void send_command(Action action);
+  void request_restart_after_crash();
+  void schedule_location_check();
 
   asio::io_context& io_context_;
   GuardClient& guard_;
@@ -51,6 +53,11 @@ class AttachedService final : public ServiceController {
   std::optional<LoaderCall> attachment_;  // Stays open while the service is attached.
   std::optional<LoaderCall> observer_request_;
   std::list<std::optional<LoaderCall>> commands_;
+  std::optional<LoaderCall> restart_request_;
+  std::optional<LoaderCall> location_request_;
+  std::string attached_cgroup_;
+  asio::steady_timer location_timer_{io_context_};
+  asio::steady_timer restart_timer_{io_context_};
   FileDescriptor observer_channel_;
   bool is_attached_ = false;
   bool is_running_ = false;   // According to the observer.

@@ -64,6 +64,8 @@ class LoaderAttacher final : public ServiceAttacher {
     service.set_is_launched(!config.target.is_set());
     service.set_is_enforced(config.guard.mode == GuardMode::Enforce);
     service.set_capture_bytes(config.capture_bytes);
+    for (const std::uint16_t port : list_privileged_ports(config))
+      service.add_privileged_ports(port);
     return service;
   }
 

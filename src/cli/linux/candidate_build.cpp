@@ -108,6 +108,8 @@ Result<OpaqueReplicaSpec> make_candidate_spec(const Config& config, const Servic
   const Arguments command =
       replaced_path ? Arguments{running_build.at("program").get<std::string>()} : candidate_command;
   TOCSIN_ASSIGN_OR_RETURN(spec, inherit_settings(settings, running_build, command));
+  // A multi-call program, such as Redis's, chooses its role by the first argument.
+  if (replaced_path) running_build.at("arguments").get_to(spec.arguments);
   ReplicaSpecBuilder builder(spec, private_paths);
   for (const std::string path : running_build.at("symlinks")) builder.add_symlinks(path);
   // An upgrade may have removed a file that only the running build needs.

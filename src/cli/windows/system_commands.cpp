@@ -139,18 +139,25 @@ Result<> dispatch_service(const std::string& config_path) {
   return {};
 }
 
+Result<> run_self_test(const std::string& report_path) {
+  return replace_process(
+      {get_sibling_path("tocsin-selftest").string(), absolute(Path(report_path)).string()});
+}
+
 }  // namespace
 
 // Unlike ProgramData, the program's directory cannot be created in advance by an ordinary user.
 std::string get_default_config_path() { return get_sibling_path("tocsin.toml").string(); }
 
 void add_system_commands(CLI::App& program) {
+  add_adopt_command(*program.get_subcommand("service"));
   auto [parser, config_path] =
       add_command(program, "run-service", "Run the agent as the Windows service", dispatch_service);
   add_config_option(parser, config_path);
-  program.add_subcommand("selftest", "Test confinement and the main job on this host")
-      ->callback(
-          [] { exit_if_error(replace_process({get_sibling_path("tocsin-selftest").string()})); });
+  auto [test_parser, report_path] = add_command(
+      program, "selftest", "Try the assumptions about Windows, and write a report", run_self_test);
+  test_parser.add_option("-o,--output", report_path = "tocsin-selftest.txt", "The report's file")
+      ->capture_default_str();
 }
 
 }  // namespace tocsin

@@ -8,6 +8,7 @@
 #include "execution_filter/linux/code/check_relocation.h"
 #include "execution_filter/linux/filter_plans.h"
 #include "execution_filter/linux/replay_handler.h"
+#include "sandbox/linux/binary/allocator_discovery.h"
 
 namespace tocsin {
 namespace {
@@ -29,6 +30,9 @@ class Trial final : public StopHandler {
       if (last_check.kind == CheckKind::CodeData && is_code_present(event.task_id)) {
         last_check.kind = CheckKind::CodeOverwrite;
       }
+      lacks_red_zones_ =
+          std::ranges::count(filter_.checks, CheckKind::HeapStores, &ExecutionCheck::kind) > 0 &&
+          discover_allocator(event.task_id, ModuleMap(event.task_id)).kind != AllocatorKind::Other;
       handler_.emplace(ExecutionFilterSet{{{BugId(), filter_}}}, images_, input_->get_tasks(),
                        input_->get_resume_mode());
     }
@@ -61,6 +65,8 @@ class Trial final : public StopHandler {
     if (!handler_) return "the trial did not run";
     const auto& failures = handler_->get_enforcer().get_failures();
     if (!failures.empty()) return failures.begin()->second;
+    // The first store to the next slot looks like a correct one.
+    if (lacks_red_zones_) return "single stores can be checked only in glibc's heap";
     if (has_hit() || outcome.end == ReplayEnd::HardeningAbort) return {};
     // The check has judged the violation, and the sender has chosen a target of the
     // service itself. Every other choice would have been refused, so the check fits the bug.
@@ -99,6 +105,7 @@ class Trial final : public StopHandler {
   std::optional<ExecutionFilterHandler> handler_;
   std::vector<CodeAddress> targets_;
   bool has_adopted_frame_ = false;
+  bool lacks_red_zones_ = false;  // And the filter needs them.
 };
 
 ExecutionFilter make_empty_filter(std::string_view limitation) {

@@ -161,6 +161,8 @@ class Enforcer final : public ExecutionFilterEnforcer {
     }
   }
 
+  [[nodiscard]] std::uint64_t get_update_count() const override { return update_count_; }
+
   [[nodiscard]] bool is_update_pending() const override {
     const bool is_recent = get_current_time() < update_time_ + kStateCheckDelay;
     return std::ranges::any_of(tasks_, [&](const auto& entry) {
@@ -298,6 +300,7 @@ class Enforcer final : public ExecutionFilterEnforcer {
       signal_states_.read_actions(task_id, task.process_id, space.patches.get_runtime_address());
     suspend_seccomp(task_id, false);
     ++space.update_count;
+    ++update_count_;
     space.is_outdated = task.is_loading_module = false;
   }
 
@@ -384,6 +387,11 @@ class Enforcer final : public ExecutionFilterEnforcer {
   }
 
   EnforcerResponse handle_request(int task_id, Task& task, Registers registers) {
+    if (static_cast<runtime::Request>(registers.rdi) == runtime::Request::ReportEdge) {
+      const FunctionPlan* const plan = get_plans(*task.space).find_function(registers.rsi);
+      if (plan != nullptr && on_edge) on_edge({plan->get_module(), registers.rdx}, registers.rcx);
+      return {true};
+    }
     const auto hit =
         answer_runtime_request(get_plans(*task.space), task.space->patches, task_id, registers);
     if (!hit) return {true};
@@ -409,6 +417,7 @@ class Enforcer final : public ExecutionFilterEnforcer {
   FilterPlans plans_;  // It has no images until there has been a filter.
   std::map<int, Task> tasks_;
   TimePoint update_time_;
+  std::uint64_t update_count_ = 0;
   ServiceConfinement confinement_;
   SignalStateRestorer signal_states_{confinement_};
 };

@@ -66,6 +66,8 @@ class ExecutionFilterEnforcer {
   // For EnforcementMode::Screening, between requests: no later write continues a skipped overflow.
   virtual void end_skipped_writes() = 0;
 
+  // Changes whenever a process may have received other patches.
+  [[nodiscard]] virtual std::uint64_t get_update_count() const = 0;
   // True until every process that can run has been changed.
   [[nodiscard]] virtual bool is_update_pending() const = 0;
   // The filters that do not fit the build or that some process lacks, with the reason.
@@ -73,6 +75,9 @@ class ExecutionFilterEnforcer {
 
   // If set, it runs just before a hit ends the process of the stopped task.
   std::function<void(int task_id)> on_fatal_hit;
+  // In EnforcementMode::Screening, a Transfer check in code without call frame information refuses
+  // nothing. This then runs for each new pair of a return or an indirect branch and its target.
+  std::function<void(const CodeAddress& branch, std::uint64_t target)> on_edge;
   // Called before and after system calls may be injected, by a tracer that has the privilege.
   std::function<void(int task_id, bool is_suspended)> suspend_seccomp = [](int, bool) {};
 };

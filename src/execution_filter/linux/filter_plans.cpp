@@ -33,7 +33,8 @@ Result<> add_filter(const BugId& bug_id, const ExecutionFilter& filter, FilterPl
       std::ranges::count(filter.checks, CheckKind::CodeOverwrite, &ExecutionCheck::kind) != 0;
   bool has_writer = false;
   for (const ExecutionCheck& original : filter.checks) {
-    if (original.kind == CheckKind::CriticalCall && !original.location.is_known()) {
+    if (original.kind == CheckKind::Effect ||
+        (original.kind == CheckKind::CriticalCall && !original.location.is_known())) {
       plans.critical_calls.try_emplace(bug_id);
       continue;
     }

@@ -107,6 +107,7 @@ std::uint64_t run_request(const FilterPlans& plans, const RuntimeState& state, i
       state.add_region(value);
       break;
     case Request::ConfirmFrame:
+    case Request::ReportEdge:
       break;
   }
   return 0;

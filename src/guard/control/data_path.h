@@ -24,6 +24,9 @@ class SessionCapture {
   // The sessions most likely to have caused an event just now come first. None on failure.
   virtual void get_recent_sessions(const std::string& service,
                                    std::function<void(std::vector<ObservedSession>)> handler) = 0;
+  // The same for the first few, in a small part of the time. See select_suspects.
+  virtual void get_suspect_sessions(const std::string& service, const std::vector<Bytes>& hints,
+                                    std::function<void(std::vector<ObservedSession>)> handler) = 0;
 };
 
 // Decides when client input may reach a service.
@@ -72,7 +75,8 @@ class ScreeningControl {
   // input is screened again.
   virtual void discard_verdicts(const std::string& service) = 0;
   // Adding or removing a bug's filter revokes is_covered and is_checked until the next call.
-  virtual void set_screening_policy(const std::string& service, const ScreeningPolicy& policy) = 0;
+  virtual void set_screening_policy(const std::string& service,
+                                    const ScreeningCoverage& policy) = 0;
 };
 
 }  // namespace tocsin

@@ -306,6 +306,7 @@ void GuardClient::set_backend(const std::string& service, const std::optional<En
     entry.set_is_public(route.is_public);
     entry.set_is_closed(route.is_closed);
     entry.set_is_connected(route.is_connected);
+    entry.set_uses_tls(route.uses_tls);
   }
   command.set_carries_descriptor(build_flag != nullptr);
   implementation_->send_gate_command(command, build_flag ? build_flag->get_descriptor() : nullptr);
@@ -349,7 +350,8 @@ void GuardClient::discard_verdicts(const std::string& service) {
   implementation_->get_link().send_command(command);
 }
 
-void GuardClient::set_screening_policy(const std::string& service, const ScreeningPolicy& policy) {
+void GuardClient::set_screening_policy(const std::string& service,
+                                       const ScreeningCoverage& policy) {
   Command command = make_command(service);
   guard_wire::ScreeningPolicy& message = *command.mutable_screening_policy();
   message.set_is_covered(policy.is_covered);
@@ -364,6 +366,17 @@ void GuardClient::get_recent_sessions(const std::string& service,
   command.mutable_query_sessions();
   implementation_->send_request(command, [handler = std::move(handler)](const Response& response) {
     if (handler) handler(decode_messages(response.sessions()));
+  });
+}
+
+void GuardClient::get_suspect_sessions(const std::string& service, const std::vector<Bytes>& hints,
+                                       std::function<void(std::vector<ObservedSession>)> handler) {
+  Command command = make_command(service);
+  command.mutable_query_sessions();
+  command.set_selects_suspects(true);
+  command.mutable_suspect_hints()->Assign(hints.begin(), hints.end());
+  implementation_->send_request(command, [handler = std::move(handler)](const Response& response) {
+    handler(decode_messages(response.sessions()));
   });
 }
 

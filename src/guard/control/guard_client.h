@@ -75,6 +75,8 @@ class GuardClient final : public SessionCapture,
 
   void get_recent_sessions(const std::string& service,
                            std::function<void(std::vector<ObservedSession>)> handler) override;
+  void get_suspect_sessions(const std::string& service, const std::vector<Bytes>& hints,
+                            std::function<void(std::vector<ObservedSession>)> handler) override;
 
   void set_backend(const std::string& service, const std::optional<Endpoint>& backend,
                    const std::shared_ptr<const SharedFlag>& build_flag = nullptr,
@@ -91,7 +93,7 @@ class GuardClient final : public SessionCapture,
                        std::function<void(Result<std::vector<FilterHits>>)> handler) override;
 
   void discard_verdicts(const std::string& service) override;
-  void set_screening_policy(const std::string& service, const ScreeningPolicy& policy) override;
+  void set_screening_policy(const std::string& service, const ScreeningCoverage& policy) override;
 
   // The guard has answered since it was last started or attached to.
   [[nodiscard]] bool is_connected() const;

@@ -48,10 +48,13 @@ struct GuardCounters {
   std::uint64_t shed_count = 0;              // Input that could be neither screened nor forwarded.
   std::uint64_t diverged_count = 0;  // Exchanges that the shared replica answered differently.
   // The kernel data path.
-  std::uint64_t capture_gap_count = 0;     // Sessions that were rebuilt with missing input.
-  std::uint64_t backstop_drop_count = 0;   // Packets that had to wait, and were not queued.
-  std::uint64_t queue_overflow_count = 0;  // Each stands for one or more dropped packets.
-  std::uint64_t conflict_count = 0;        // Connections reset for contradictory segments.
+  std::uint64_t capture_gap_count = 0;        // Sessions that were rebuilt with missing input.
+  std::uint64_t backstop_drop_count = 0;      // Packets that had to wait, and were not queued.
+  std::uint64_t queue_overflow_count = 0;     // Each stands for one or more dropped packets.
+  std::uint64_t conflict_count = 0;           // Connections reset for contradictory segments.
+  std::uint64_t decrypted_session_count = 0;  // TLS sessions that were rebuilt with their secrets.
+  std::uint64_t missing_secret_count = 0;     // Recent ones for which the library exported none.
+  std::uint64_t lost_input_count = 0;  // Connections that the service closed before their input.
 };
 
 struct GuardCounterField {
@@ -86,6 +89,9 @@ inline constexpr auto kGuardCounterFields = std::to_array<GuardCounterField>({
     {"backstop_drop_count", &GuardCounters::backstop_drop_count},
     {"queue_overflow_count", &GuardCounters::queue_overflow_count},
     {"conflict_count", &GuardCounters::conflict_count},
+    {"decrypted_session_count", &GuardCounters::decrypted_session_count},
+    {"missing_secret_count", &GuardCounters::missing_secret_count},
+    {"lost_input_count", &GuardCounters::lost_input_count},
 });
 
 struct GuardServiceStatus {

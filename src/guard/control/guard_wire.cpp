@@ -168,6 +168,8 @@ guard_wire::ObservedSession encode_message(const ObservedSession& session) {
   message.set_is_answered(session.is_answered);
   message.set_is_truncated(session.is_truncated);
   message.set_is_filter_match(session.is_filter_match);
+  message.set_gap_message_index(static_cast<std::uint32_t>(session.gap_message_index));
+  message.set_gap_bytes(session.gap_bytes);
   return message;
 }
 
@@ -192,7 +194,9 @@ ObservedSession decode_message(const guard_wire::ObservedSession& message) {
           .last_input_time = TimePoint(Duration(message.last_input_time())),
           .is_answered = message.is_answered(),
           .is_truncated = message.is_truncated(),
-          .is_filter_match = message.is_filter_match()};
+          .is_filter_match = message.is_filter_match(),
+          .gap_message_index = message.gap_message_index(),
+          .gap_bytes = message.gap_bytes()};
 }
 
 guard_wire::ServiceStatus encode_message(const GuardServiceStatus& status) {

@@ -23,11 +23,6 @@ struct Gate {
 
   [[nodiscard]] bool is_build_flag_clear() const { return build_flag && !build_flag->is_set(); }
 
-  // Whether the supervisor of the current back end has found the socket in its unit's stop command.
-  [[nodiscard]] bool is_stop_command_socket(std::uint32_t inode) const {
-    return build_flag && build_flag->is_set() && build_flag->has_socket_inode(inode);
-  }
-
   [[nodiscard]] GateState get_state(GatePolicy policy, TimePoint current_time) const {
     if (!has_filters || is_build_flag_clear()) return GateState::Starting;
     if (current_time < lease_deadline) return GateState::Open;

@@ -32,6 +32,9 @@ struct ObservedSession {
   bool is_truncated = false;  // Messages between the head and the tail are missing.
   // An input filter has matched on a later socket, so the first socket's verdict is known.
   bool is_filter_match = false;
+  // If the log has discarded input, and knows how much: the message after it, and its size.
+  std::size_t gap_message_index = 0;
+  std::uint64_t gap_bytes = 0;
 };
 
 // Returns the distinct ways in which the live service can have read the session: as the guard

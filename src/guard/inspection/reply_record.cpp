@@ -10,6 +10,7 @@ ByteView ReplyRecord::add_output(ByteView output, std::size_t max_bytes) {
     if (bytes_.size() + size + replies_.size() * sizeof(Reply) > max_bytes)
       erase_middle_replies(max_bytes);
     replies_.push_back({input_bytes_, 0});
+    ++reply_count_;
   }
   output = output.substr(0, binding::kMaxSearchedReplyBytes - replies_.back().size);
   bytes_ += output;

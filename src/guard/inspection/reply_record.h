@@ -22,6 +22,8 @@ class ReplyRecord {
   // Calls the visitor, in order, with the number of input bytes before each reply, and the reply.
   void visit_replies(const std::function<void(std::uint64_t, ByteView)>& visitor) const;
   [[nodiscard]] std::uint64_t get_input_bytes() const { return input_bytes_; }
+  // Includes the replies that it has dropped.
+  [[nodiscard]] std::uint64_t get_reply_count() const { return reply_count_; }
   [[nodiscard]] std::size_t get_allocated_bytes() const {
     return replies_.empty() ? 0 : bytes_.capacity() + replies_.capacity() * sizeof(Reply);
   }
@@ -37,6 +39,7 @@ class ReplyRecord {
   Bytes bytes_;
   std::vector<Reply> replies_;
   std::uint64_t input_bytes_ = 0;
+  std::uint64_t reply_count_ = 0;
 };
 
 }  // namespace tocsin

@@ -59,6 +59,7 @@ void SessionInspector::add_input(ByteView input, TimePoint current_time) {
 void SessionInspector::record_past_input(ByteView input, TimePoint time) {
   can_copy_input_ = false;
   session_->replies.add_input(input.size());
+  session_->start_time = std::min(session_->start_time, time);
   session_->last_input_time = time;
   std::vector<Frame> frames;
   framer_.split_input(input, frames);
@@ -101,16 +102,7 @@ void SessionInspector::end_input() {
   flush_partial_frame();
 }
 
-void SessionInspector::exempt_stop_command(TimePoint current_time) {
-  is_stop_command_ = true;
-  deferral_.reset();
-  // This cancels the screening, whose verdict never comes while the agent is absent.
-  if (state_ == State::AwaitsVerdict) restart_history(current_time);
-  state_ = State::Idle;
-}
-
 Admission SessionInspector::get_admission(TimePoint current_time) const {
-  if (is_stop_command_) return Admission::Serve;
   return context_.gate.admit_client(context_.settings, session_->client.address(), current_time);
 }
 
@@ -186,8 +178,8 @@ FilterAction SessionInspector::admit_frame(ByteView bytes, FrameKind kind, Admis
   auto [action, filter_id] = classify_last_frame(admission);
   // An input filter describes the first socket's code. On another socket, the agent can overrule a
   // match, which stays blocked if it cannot be screened.
-  const bool is_later_match = action == FilterAction::Block && session_->socket_index != 0 &&
-                              !is_stop_command_ && !is_observed;
+  const bool is_later_match =
+      action == FilterAction::Block && session_->socket_index != 0 && !is_observed;
   if (is_later_match && !is_filter_match_) approved_frame_count_ = 0;
   const bool is_approved = approved_frame_count_ > 0;
   if (is_approved) --approved_frame_count_;
@@ -258,7 +250,6 @@ void SessionInspector::append_to_log(ByteView bytes, FrameKind kind) {
 
 FilterVerdict SessionInspector::classify_last_frame(Admission admission) const {
   const FilterVerdict verdict = context_.filters.classify_last_frame(session_->record.get_view());
-  if (is_stop_command_ && verdict.action == FilterAction::Screen) return {FilterAction::Pass};
   // An input filter describes input for a listening port, and a match after a gap proves nothing.
   const bool must_screen =
       (verdict.action == FilterAction::Pass && admission == Admission::Screen) ||
@@ -268,7 +259,7 @@ FilterVerdict SessionInspector::classify_last_frame(Admission admission) const {
 }
 
 bool SessionInspector::is_screening_enforced(TimePoint current_time) const {
-  return context_.settings.mode == GuardMode::Enforce && !is_stop_command_ &&
+  return context_.settings.mode == GuardMode::Enforce &&
          (!context_.filters.empty() || get_admission(current_time) == Admission::Screen);
 }
 

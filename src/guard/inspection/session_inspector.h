@@ -109,11 +109,6 @@ class SessionInspector {
   [[nodiscard]] ScreeningInput start_screening(TimePoint current_time);
   void apply_decision(const ScreeningDecision& decision);
 
-  // From now on, neither the gate nor screening delays the input. Input filters still apply.
-  // Requires a session without rejected input.
-  void exempt_stop_command(TimePoint current_time);
-  [[nodiscard]] bool is_stop_command() const { return is_stop_command_; }
-
   // For a session whose earlier frames no longer describe the state of the service.
   void restart_history(TimePoint current_time);
   // Holds all forwarded input again, for a service that read none of it. Requires a TCP session
@@ -198,7 +193,6 @@ class SessionInspector {
   std::optional<bool>
       has_text_lines_;  // The stream has no framing, and starts with a line of text.
   State state_ = State::Idle;
-  bool is_stop_command_ = false;
   bool has_input_ended_ = false;
   bool has_hit_at_end_ = false;          // Some held input has had ScreeningAction::AwaitInput.
   bool is_last_frame_screened_ = false;  // Of those forwarded.

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "binding/token_keys.h"
+#include "guard/inspection/suspects.h"
 
 namespace tocsin {
 namespace {
@@ -16,6 +17,9 @@ constexpr Duration kMaxUnansweredAge = std::chrono::seconds(5);
 constexpr std::size_t kHeadTokenKeyCount = 96;
 constexpr std::size_t kMaxTokenKeyCount = 256;
 constexpr std::size_t kBytesPerTokenKey = 48;
+constexpr std::uint64_t kEagerReplyCount = 32;
+// Of the others. It bounds the delay of the detector.
+constexpr std::size_t kMaxDeferredReplyCount = 128;
 // Sources are sought for this many messages at each end of a session.
 constexpr std::size_t kSearchedMessageCount = 4;
 
@@ -54,6 +58,10 @@ Bytes join_fragments(const Session& messages, std::size_t first_index) {
   return input;
 }
 
+bool awaits_answer(const LoggedSession& session, TimePoint current_time) {
+  return !session.is_answered && current_time - session.last_input_time < kMaxUnansweredAge;
+}
+
 std::size_t count_reported_bytes(const ObservedSession& session) {
   std::size_t byte_count = count_session_bytes(session.messages) +
                            count_session_bytes(session.replies) + session.greeting.size() +
@@ -85,6 +93,11 @@ ObservedSession to_observed_session(const LoggedSession& session, bool uses_arch
     offset = frame.end_offset;
   }
   attach_replies(session.replies, record, result);
+  if (record.is_truncated() && !session.has_erased_history && !session.has_capture_gap &&
+      session.replies.get_input_bytes() > view.bytes.size()) {
+    result.gap_message_index = record.get_head_frame_count();
+    result.gap_bytes = session.replies.get_input_bytes() - view.bytes.size();
+  }
   return result;
 }
 
@@ -118,13 +131,53 @@ void SessionLog::add_output(Handle session, ByteView output) {
   const bool is_over_budget = get_tier(Retention::Open).used_bytes > kOpenBudgetBytes;
   output =
       session->replies.add_output(output, ReplyRecord::kDefaultMaxBytes / (is_over_budget ? 4 : 1));
-  if (output.empty()) return;
+  if (output.empty() || session->unindexed_input_offset) return;
+  if (session->replies.get_reply_count() > kEagerReplyCount) {
+    session->unindexed_input_offset = session->replies.get_input_bytes();
+    unindexed_sessions_[{hash_client(*session), session->session_id}] = session;
+    return;
+  }
   for (const std::uint64_t key :
        binding::list_issued_keys(output, session->record.get_view().bytes))
     add_token_key(session, key ^ hash_client(*session));
 }
 
-void SessionLog::add_token_key(Handle session, std::uint64_t key) {
+void SessionLog::index_client_replies(const LoggedSession& session) const {
+  const std::uint64_t hash = hash_client(session);
+  for (auto entry = unindexed_sessions_.lower_bound({hash, 0});
+       entry != unindexed_sessions_.end() && entry->first.first == hash;)
+    index_replies(entry++->second);
+}
+
+void SessionLog::index_replies(Handle session) const {
+  const auto first_offset = std::exchange(session->unindexed_input_offset, std::nullopt);
+  if (!first_offset) return;
+  unindexed_sessions_.erase({hash_client(*session), session->session_id});
+  std::vector<std::pair<std::uint64_t, ByteView>> replies;
+  session->replies.visit_replies([&](std::uint64_t offset, ByteView reply) {
+    if (offset >= *first_offset) replies.emplace_back(offset, reply);
+  });
+  // From the latest reply on, until older keys would be displaced.
+  std::vector<std::uint64_t> keys;
+  const ByteView input = session->record.get_view().bytes;
+  std::ranges::reverse(replies);
+  replies.resize(std::min(replies.size(), kMaxDeferredReplyCount));
+  for (const auto& [offset, reply] : replies) {
+    if (keys.size() + session->token_keys.size() >= kMaxTokenKeyCount &&
+        keys.size() >= kMaxTokenKeyCount - kHeadTokenKeyCount)
+      break;
+    const std::size_t later_bytes =
+        std::min<std::uint64_t>(session->replies.get_input_bytes() - offset, input.size());
+    for (const std::uint64_t key :
+         binding::list_issued_keys(reply, input.substr(0, input.size() - later_bytes))) {
+      if (std::ranges::count(keys, key) == 0) keys.push_back(key);
+    }
+  }
+  std::ranges::reverse(keys);
+  for (const std::uint64_t key : keys) add_token_key(session, key ^ hash_client(*session));
+}
+
+void SessionLog::add_token_key(Handle session, std::uint64_t key) const {
   std::vector<std::uint64_t>& keys = session->token_keys;
   if (std::ranges::count(keys, key) > 0) return;
   if (keys.empty()) issuing_sessions_by_id_[session->session_id] = session;
@@ -136,7 +189,7 @@ void SessionLog::add_token_key(Handle session, std::uint64_t key) {
   sessions_by_token_key_[key] = session;
 }
 
-void SessionLog::release_token_key(const LoggedSession& session, std::uint64_t key) {
+void SessionLog::release_token_key(const LoggedSession& session, std::uint64_t key) const {
   const auto entry = sessions_by_token_key_.find(key);
   if (entry != sessions_by_token_key_.end() && &*entry->second == &session)
     sessions_by_token_key_.erase(entry);
@@ -193,6 +246,7 @@ void SessionLog::reduce_oldest_session(RetentionLimits limits) {
 }
 
 void SessionLog::close_session(Handle session) {
+  index_replies(session);
   release_sources(*session);
   set_excess_bytes(*session, 0);
   discard_archive(*session);
@@ -288,6 +342,11 @@ std::vector<SessionLog::Handle> SessionLog::look_up_sources(const LoggedSession&
 }
 
 std::vector<std::uint64_t> SessionLog::find_sources(const LoggedSession& session, ByteView frame) {
+  index_client_replies(session);
+  return mark_sources(session, frame);
+}
+
+std::vector<std::uint64_t> SessionLog::mark_sources(const LoggedSession& session, ByteView frame) {
   std::vector<std::uint64_t> session_ids;
   for (const Handle& source : look_up_sources(session, frame)) {
     session_ids.push_back(source->session_id);
@@ -298,7 +357,7 @@ std::vector<std::uint64_t> SessionLog::find_sources(const LoggedSession& session
 }
 
 void SessionLog::retain_sources(LoggedSession& session, ByteView input) {
-  for (const std::uint64_t source_id : find_sources(session, input)) {
+  for (const std::uint64_t source_id : mark_sources(session, input)) {
     if (session.source_ids.size() == kMaxScriptConnectionCount ||
         std::ranges::count(session.source_ids, source_id) > 0)
       continue;
@@ -342,6 +401,7 @@ void SessionLog::append_sources(const LoggedSession& session, const Session& mes
 void SessionLog::attach_sources(const LoggedSession& session, ObservedSession& observed) const {
   std::vector<ObservedSession>& sources = observed.sources;
   if (session.opening_flow) return sources.push_back(*session.opening_flow);
+  index_client_replies(session);
   if (sessions_by_token_key_.empty()) return;
   std::vector<const LoggedSession*> members = {&session};
   for (std::size_t member_index = 0; member_index < members.size(); ++member_index) {
@@ -379,16 +439,34 @@ std::vector<const LoggedSession*> SessionLog::list_client_sessions(const LoggedS
   return {std::make_reverse_iterator(end), result.rend()};
 }
 
+std::vector<ObservedSession> SessionLog::get_suspect_sessions(std::span<const Bytes> hints,
+                                                              TimePoint current_time) const {
+  std::vector<const LoggedSession*> sessions;
+  std::vector<SuspectTraits> traits;
+  for (const Tier& tier : std::span(tiers_).first<2>()) {
+    for (const LoggedSession& session : tier.sessions) {
+      const SessionView view = session.record.get_view();
+      if (view.frames.empty()) continue;
+      const std::size_t offset = view.frames.size() > 1 ? view.frames.last(2)[0].end_offset : 0;
+      sessions.push_back(&session);
+      traits.push_back({view.bytes.substr(offset), session.last_input_time,
+                        awaits_answer(session, current_time)});
+    }
+  }
+  std::vector<ObservedSession> result;
+  for (const std::size_t index : select_suspects(traits, hints))
+    result.push_back(describe_session(*sessions[index]));
+  return result;
+}
+
 // A service usually fails before it answers, but a smashed return address is often used only after
 // the reply. So unanswered and answered sessions alternate, each kind with the latest input first.
 std::vector<ObservedSession> SessionLog::get_recent_sessions(TimePoint current_time) const {
   std::array<std::vector<const LoggedSession*>, 2> groups;
   for (const Tier& tier : std::span(tiers_).first<2>()) {
     for (const LoggedSession& session : tier.sessions) {
-      const bool awaits_answer =
-          !session.is_answered && current_time - session.last_input_time < kMaxUnansweredAge;
       if (!session.record.get_view().frames.empty()) {
-        groups[awaits_answer ? 0 : 1].push_back(&session);
+        groups[awaits_answer(session, current_time) ? 0 : 1].push_back(&session);
       }
     }
   }

@@ -3,8 +3,10 @@
 #include <array>
 #include <cstddef>
 #include <list>
+#include <map>
 #include <memory>
 #include <optional>
+#include <span>
 #include <unordered_map>
 #include <vector>
 
@@ -39,6 +41,8 @@ struct LoggedSession {
   std::size_t accounted_bytes = 0;
   ReplyRecord replies;
   std::vector<std::uint64_t> token_keys;
+  // The replies after this many bytes of input are not in token_keys yet.
+  std::optional<std::uint64_t> unindexed_input_offset;
   std::vector<std::uint64_t> source_ids;  // Each has this session in its reference_count.
   std::uint32_t reference_count = 0;
   std::uint8_t listener_index = 0;
@@ -81,6 +85,8 @@ struct LoggedSession {
 // Archives share kArchiveBudgetBytes.
 // A login must outlast the sessions that use it, so older sessions that issued a token get another
 // kMaxTokenBytes, and so do those whose token was repeated most recently.
+// Only the first replies of a session are indexed for tokens at once. The others wait until it
+// closes, or until the sources of a session from the same address are sought.
 class SessionLog {
  public:
   using Handle = std::list<LoggedSession>::iterator;
@@ -106,9 +112,10 @@ class SessionLog {
   void close_session(Handle session);
 
   // Returns the other sessions from the same address whose replies hold a token that `frame`
-  // repeats, and keeps them in the log for longer. It costs a few hash look-ups.
+  // repeats, and keeps them in the log for longer.
   std::vector<std::uint64_t> find_sources(const LoggedSession& session, ByteView frame);
-  // find_sources, which also keeps the first few of them until the session closes.
+  // find_sources among the replies that are indexed already, so it costs a few hash look-ups. It
+  // also keeps the first few sources until the session closes.
   void retain_sources(LoggedSession& session, ByteView input);
   // Returns null unless the session has issued a token and is still in the log.
   [[nodiscard]] const LoggedSession* find_session(std::uint64_t session_id) const;
@@ -119,6 +126,9 @@ class SessionLog {
 
   // Orders sessions by how likely each is to have caused a crash or an exec at current_time.
   [[nodiscard]] std::vector<ObservedSession> get_recent_sessions(TimePoint current_time) const;
+  // The few of those that select_suspects chooses.
+  [[nodiscard]] std::vector<ObservedSession> get_suspect_sessions(std::span<const Bytes> hints,
+                                                                  TimePoint current_time) const;
   // Returns the latest other whole sessions of the session's client address, oldest first.
   [[nodiscard]] std::vector<const LoggedSession*> list_client_sessions(const LoggedSession& session,
                                                                        std::size_t max_count) const;
@@ -138,8 +148,12 @@ class SessionLog {
   // Appends the sources of `session` that `members` lacks, up to kMaxScriptConnectionCount in all.
   void append_sources(const LoggedSession& session, const Session& messages,
                       bool includes_binary_keys, std::vector<const LoggedSession*>& members) const;
-  void add_token_key(Handle session, std::uint64_t key);
-  void release_token_key(const LoggedSession& session, std::uint64_t key);
+  std::vector<std::uint64_t> mark_sources(const LoggedSession& session, ByteView frame);
+  // These four change only the index, which is a cache of the replies.
+  void index_client_replies(const LoggedSession& session) const;
+  void index_replies(Handle session) const;
+  void add_token_key(Handle session, std::uint64_t key) const;
+  void release_token_key(const LoggedSession& session, std::uint64_t key) const;
   void update_used_bytes(LoggedSession& session);
   // Also makes the session the last to be reduced.
   void set_excess_bytes(LoggedSession& session, std::size_t byte_count);
@@ -155,8 +169,10 @@ class SessionLog {
   std::list<LoggedSession*> large_sessions_;  // The one with the oldest input is first.
   std::size_t excess_bytes_ = 0;              // Their sum.
   std::size_t archive_bytes_ = 0;
-  std::unordered_map<std::uint64_t, Handle> sessions_by_token_key_;
-  std::unordered_map<std::uint64_t, Handle> issuing_sessions_by_id_;
+  mutable std::unordered_map<std::uint64_t, Handle> sessions_by_token_key_;
+  mutable std::unordered_map<std::uint64_t, Handle> issuing_sessions_by_id_;
+  // Those with an unindexed_input_offset, by the hash of their address and by their ID.
+  mutable std::map<std::pair<std::uint64_t, std::uint64_t>, Handle> unindexed_sessions_;
 };
 
 }  // namespace tocsin

@@ -54,7 +54,7 @@ void ClientSession::set_wait_reason(WaitReason reason) {
   }
   if (std::exchange(wait_reason_, reason) == reason) return;
 
-  reason == WaitReason::None ? hold_timer_.cancel() : handle_wait_start();
+  if (reason == WaitReason::None) hold_timer_.cancel();
   if (reason == WaitReason::Gate) ++service_.counters.held_count;
   if (reason == WaitReason::Gate || reason == WaitReason::Backend) {
     service_.waiting_sessions.emplace(wait_order_, &resume_timer_);
@@ -82,10 +82,7 @@ bool ClientSession::must_screen_input(TimePoint current_time) {
 
 SocketAddress ClientSession::get_backend_address() const {
   const std::uint16_t port = get_listener().backend_port;
-  const bool needs_ipv6 = service_.settings.client_address == ClientAddressMode::Transparent &&
-                          inspector_.get_session().client.address().is_v6();
-  return {needs_ipv6 ? asio::ip::address_v6::loopback() : service_.backend->address(),
-          port != 0 ? port : service_.backend->port()};
+  return {service_.backend->address(), port != 0 ? port : service_.backend->port()};
 }
 
 std::span<const ServiceRoute> ClientSession::get_routes() const {
@@ -104,18 +101,9 @@ std::optional<SocketAddress> ClientSession::select_backend_address(
   const bool is_wildcard = listen_address.is_unspecified();
   auto backend =
       select_route(routes, get_backend_address(), is_wildcard ? destination : listen_address,
-                   is_wildcard, service_.settings.client_address == ClientAddressMode::Transparent);
+                   listen_address.is_loopback());
   if (backend) inspector_.get_session().socket_index = find_socket_index(routes, *backend);
   return backend;
-}
-
-Result<FileDescriptor> ClientSession::connect_to_backend(
-    const SocketAddress& backend, const std::optional<asio::ip::address>& public_address) const {
-  std::optional<asio::ip::address> source;
-  if (service_.settings.client_address == ClientAddressMode::Transparent) {
-    source = inspector_.get_session().client.address();
-  }
-  return start_connect(get_listener().protocol, backend, source, public_address);
 }
 
 bool ClientSession::take_backend_change() {
@@ -146,14 +134,6 @@ void ClientSession::report_unscreened_frame() {
 }
 
 void ClientSession::report_output(ByteView output) {
-  if (const LoggedSession& session = inspector_.get_session(); !session.is_answered) {
-    const TimePoint current_time = get_current_time();
-    const Duration latency = current_time - session.last_input_time;
-    FloodControl& flood_control = service_.screening.get_flood_control();
-    flood_control.reply_delay.add_latency(latency, current_time);
-    if (!std::exchange(has_output_, true))
-      flood_control.service_delay.add_latency(latency, current_time);
-  }
   service_.screening.add_live_reply(inspector_.get_session(), output);
 }
 

@@ -29,13 +29,11 @@ class ClientSession : private SessionInspector::Delegate {
   virtual void send_to_backend(ByteView input) = 0;
   // At hold_timeout. Returns the time until the next input expires, or nothing to end the session.
   virtual std::optional<Duration> drop_expired_input() { return std::nullopt; }
-  virtual void handle_wait_start() {}
 
   // Registers for the wake-up that `reason` needs. A wait without progress ends at hold_timeout.
   void set_wait_reason(WaitReason reason);
   // The next set_wait_reason starts a new hold_timeout.
   void record_progress() { hold_timer_.cancel(); }
-  [[nodiscard]] bool has_wait_reason() const { return wait_reason_ != WaitReason::None; }
   [[nodiscard]] WaitReason get_inspector_wait_reason() const;
   [[nodiscard]] ListenerSettings get_listener() const {
     return service_.settings.get_listener(inspector_.get_session().listener_index);
@@ -49,8 +47,6 @@ class ClientSession : private SessionInspector::Delegate {
   // logged session.
   [[nodiscard]] std::optional<SocketAddress> select_backend_address(
       const asio::ip::address& destination);
-  [[nodiscard]] Result<FileDescriptor> connect_to_backend(
-      const SocketAddress& backend, const std::optional<asio::ip::address>& public_address) const;
   // Whether the service may have restarted since the previous call, or since the session began.
   [[nodiscard]] bool take_backend_change();
 
@@ -74,7 +70,6 @@ class ClientSession : private SessionInspector::Delegate {
   std::uint64_t wait_order_;  // The key in ServiceContext::waiting_sessions.
   std::uint64_t backend_generation_;
   WaitReason wait_reason_ = WaitReason::None;
-  bool has_output_ = false;
   std::optional<Duration> shadow_delay_;  // Absent if the session is not sampled.
   EventLoop::Timer hold_timer_;
   EventLoop::Timer shadow_timer_;

@@ -118,6 +118,8 @@ ParseResult parse_proxy_header(ByteView input) {
   return make_error("input \"{}\" is not a PROXY header", escape_bytes(input, 16));
 }
 
+bool is_version_2_header(ByteView header) { return header.starts_with(kV2Signature); }
+
 Bytes encode_proxy_header(ClientAddressMode mode, const ProxiedAddresses& addresses) {
   const auto& [client, server] = addresses;
   const bool is_ipv4 = client.address().is_v4() && server.address().is_v4();

@@ -28,6 +28,9 @@ struct ProxyHeader {
 // Parses the header at the start of `input`. Returns std::nullopt if it is incomplete.
 [[nodiscard]] Result<std::optional<ProxyHeader>> parse_proxy_header(ByteView input);
 
+// Whether a parsed header has version 2, and so can have TLV fields.
+[[nodiscard]] bool is_version_2_header(ByteView header);
+
 // Returns no bytes unless `mode` is ProxyV1 or ProxyV2.
 [[nodiscard]] Bytes encode_proxy_header(ClientAddressMode mode, const ProxiedAddresses& addresses);
 

@@ -9,36 +9,17 @@ namespace tocsin {
 namespace {
 
 // In order of preference.
-enum class RouteMatch : std::uint8_t {
-  Exact,
-  Wildcard,
-  DualStack,
-  Connected,
-  Loopback,
-  OtherFamily,
-  None
-};
+enum class RouteMatch : std::uint8_t { Exact, Wildcard, DualStack, Connected, OtherFamily, None };
 
 RouteMatch match_route(const ServiceRoute& route, const asio::ip::address& destination) {
   const asio::ip::address& address = route.public_address;
   if (address == destination) return RouteMatch::Exact;
-  if (address.is_loopback() && destination.is_loopback()) return RouteMatch::Loopback;
+  if (address.is_loopback() && destination.is_loopback() &&
+      (address.is_v6() != destination.is_v6() || !route.is_public))
+    return RouteMatch::OtherFamily;
   if (!address.is_unspecified()) return RouteMatch::None;
   if (address.is_v6() == destination.is_v6()) return RouteMatch::Wildcard;
   return route.is_dual_stack ? RouteMatch::DualStack : RouteMatch::OtherFamily;
-}
-
-// An IPv6 socket with an IPv4 back end sees the peer ::ffff:127.0.0.1, which a service's rules for
-// 127.0.0.1 may not match. So a first socket at 0.0.0.0 or 127.0.0.1 stands for "::" or ::1.
-bool has_ipv4_default(std::span<const ServiceRoute> routes, const SocketAddress& default_backend,
-                      const asio::ip::address& address) {
-  if (address.is_v4() || !(address.is_unspecified() || address.is_loopback())) return false;
-  const asio::ip::address equivalent =
-      address.is_loopback() ? asio::ip::address_v4::loopback() : asio::ip::address_v4::any();
-  return std::ranges::any_of(routes, [&](const ServiceRoute& route) {
-    return route.backend == default_backend && route.public_address == equivalent &&
-           !route.is_closed;
-  });
 }
 
 }  // namespace
@@ -49,8 +30,8 @@ bool has_exact_route(std::span<const ServiceRoute> routes, const asio::ip::addre
 
 std::optional<SocketAddress> select_route(std::span<const ServiceRoute> routes,
                                           const SocketAddress& default_backend,
-                                          asio::ip::address destination, bool is_wildcard_listener,
-                                          bool is_transparent) {
+                                          asio::ip::address destination,
+                                          bool is_loopback_listener) {
   // Routes have no scope ID.
   if (destination.is_v6()) destination = asio::ip::address_v6(destination.to_v6().to_bytes());
   const ServiceRoute* best_route = nullptr;
@@ -65,21 +46,15 @@ std::optional<SocketAddress> select_route(std::span<const ServiceRoute> routes,
     if (route.is_closed) continue;
     has_open_socket |= match <= RouteMatch::DualStack;
     if (route.is_connected) match = std::max(match, RouteMatch::Connected);
-    // A transparent connection has its client's family, which a trusted proxy's may differ from.
-    if (match < best_match &&
-        (!is_transparent || route.backend.protocol() == default_backend.protocol())) {
+    if (match < best_match) {
       best_match = match;
       best_route = &route;
     }
   }
   const bool is_unbound = best_match == RouteMatch::None && has_public_route &&
-                          is_wildcard_listener && !destination.is_unspecified();
+                          !is_loopback_listener && !destination.is_unspecified();
   if (!has_open_socket && (has_closed_socket || is_unbound)) return std::nullopt;
-  if (best_route == nullptr ||
-      (best_route->backend.address().is_v4() &&
-       has_ipv4_default(routes, default_backend, best_route->public_address)))
-    return default_backend;
-  return best_route->backend;
+  return best_route != nullptr ? best_route->backend : default_backend;
 }
 
 std::uint8_t find_socket_index(std::span<const ServiceRoute> routes, const SocketAddress& backend) {

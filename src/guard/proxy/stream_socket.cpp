@@ -129,6 +129,9 @@ ByteView StreamSocket::decrypt_input(std::span<char> buffer) {
 
 ByteView StreamSocket::receive_from_socket(std::span<char> buffer) {
   if (!state_.is_readable || state_.has_socket_input_ended) return {};
+  if (state_.has_urgent_data && !state_.urgent_byte)
+    state_.urgent_byte = receive_urgent_byte(get_descriptor());
+  if (state_.urgent_byte) return {};
   const SocketResult<std::size_t> length = receive_some(get_descriptor(), buffer);
   if (!length) {
     state_.is_readable = false;
@@ -157,6 +160,17 @@ void StreamSocket::send_to_socket(ByteView data) {
   state_.output_bytes += data.size();
   if (unsent_.empty()) data.remove_prefix(send_once(data));
   if (!data.empty()) unsent_ += data;
+}
+
+bool StreamSocket::forward_urgent_byte(StreamSocket& receiver) {
+  if (receiver.is_open() && !receiver.has_output_ended()) {
+    const auto length = send_urgent_byte(receiver.get_descriptor(), state_.urgent_byte.value());
+    if (!length && length.error() == SocketError::WouldBlock) return false;
+    if (!length) receiver.record_reset();
+    ++receiver.state_.output_bytes;
+  }
+  state_.urgent_byte.reset();
+  return true;
 }
 
 void StreamSocket::flush() {

@@ -49,6 +49,11 @@ class StreamSocket {
   // Output to a broken connection is discarded. Requires !is_in_handshake().
   void send(ByteView data);
   void flush();
+  // No later input is read until the urgent byte has been forwarded.
+  [[nodiscard]] bool has_urgent_byte() const { return state_.urgent_byte.has_value(); }
+  void discard_urgent_byte() { state_.urgent_byte.reset(); }
+  // Requires has_urgent_byte() and receiver.is_flushed(). Returns false if `receiver` is full.
+  [[nodiscard]] bool forward_urgent_byte(StreamSocket& receiver);
   // Requires is_flushed(). Idempotent. With TLS it is complete only once is_flushed() again.
   void end_output(bool sends_close_notify = true);
   // For a reset that a system call outside this class reported. The kernel reports it only once.
@@ -58,7 +63,7 @@ class StreamSocket {
   [[nodiscard]] int get_descriptor() const { return watch_.get_descriptor(); }
   [[nodiscard]] bool is_readable() const {
     return (state_.is_readable || state_.may_have_plaintext) && !state_.has_input_ended &&
-           !handshake_step_;
+           !handshake_step_ && !state_.urgent_byte;
   }
   [[nodiscard]] bool is_writable() const { return state_.is_writable; }
   [[nodiscard]] bool is_flushed() const { return unsent_.empty() && !is_in_handshake(); }
@@ -92,6 +97,7 @@ class StreamSocket {
     std::uint64_t output_bytes = 0;
     std::size_t sent_offset = 0;  // Into unsent_.
     std::optional<SocketError> read_error;
+    std::optional<char> urgent_byte;
     bool is_readable = false;
     bool is_writable = false;
     bool has_urgent_data = false;

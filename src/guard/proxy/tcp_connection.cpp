@@ -120,9 +120,6 @@ bool TcpConnection::accept_client_stream() {
   client_.flush();
   client_.continue_handshake(get_buffer());
   if (!client_.is_in_handshake() && client_.get_tls()->is_established()) {
-    const TimePoint current_time = get_current_time();
-    service_.screening.get_flood_control().handshake_delay.add_latency(
-        current_time - inspector_.get_session().start_time, current_time);
     inspector_.get_session().tls = client_.get_tls()->get_parameters();
     backend_.release_finished();
     phase_ = backend_.is_open() ? Phase::Relaying : choose_first_phase();
@@ -167,6 +164,7 @@ TcpConnection::WaitReason TcpConnection::inspect_first_input() {
 
 void TcpConnection::resume_transfer() {
   if (!accept_client_stream()) return;
+  if (client_.is_readable()) keepalive_.record_client_input();
   // establish_backend starts it again if the connection is still pending.
   if (phase_ == Phase::Connecting && backend_.is_open()) resume_timer_.cancel();
 
@@ -261,7 +259,10 @@ Result<> TcpConnection::read_proxy_header() {
     return make_error("client={} is not allowed", client.address().to_string());
   }
   start_client_stream(ByteView(proxy_header_).substr(header->size));
-  Bytes().swap(proxy_header_);
+  // An unchanged header keeps its TLV fields and its checksum.
+  const bool is_passed_on = header->addresses && is_version_2_header(proxy_header_) &&
+                            service_.settings.client_address == ClientAddressMode::ProxyV2;
+  proxy_header_.substr(0, is_passed_on ? header->size : 0).swap(proxy_header_);
   return {};
 }
 
@@ -281,21 +282,18 @@ bool TcpConnection::update_backend_address() {
 TcpConnection::WaitReason TcpConnection::establish_backend() {
   if (!backend_.is_open()) {
     const bool is_gate_closed = inspector_.is_gate_closed(get_current_time());
-    if (is_gate_closed || !service_.has_backend() || is_expired_stop_command()) {
+    if (is_gate_closed || !service_.has_backend()) {
       connect_entry_.leave_queue();
       return is_gate_closed ? WaitReason::Gate : WaitReason::Backend;
     }
     if (resume_timer_.is_pending()) return WaitReason::Backend;
     if (!update_backend_address() || !reserve_backlog_slot()) return WaitReason::Backend;
     std::ignore = take_backend_change();
-    std::optional<asio::ip::address> public_address;
-    if (service_.settings.client_address == ClientAddressMode::Transparent && !proxied_server_)
-      public_address = get_local_address(client_.get_descriptor()).address();
-    const Result<> result = connect_to_backend(backend_address_, public_address)
-                                .and_then([this](FileDescriptor descriptor) {
-                                  enable_reset_on_close(descriptor.get());
-                                  return backend_.open(std::move(descriptor));
-                                });
+    const Result<> result =
+        start_connect(Protocol::Tcp, backend_address_).and_then([this](FileDescriptor descriptor) {
+          enable_reset_on_close(descriptor.get());
+          return backend_.open(std::move(descriptor));
+        });
     connect_time_ = get_current_time();
     result ? resume_timer_.start(kConnectTimeout) : schedule_reconnect();
   } else if (!backend_.is_writable()) {
@@ -311,17 +309,21 @@ TcpConnection::WaitReason TcpConnection::establish_backend() {
     phase_ = Phase::Relaying;
     connect_time_ = get_current_time();
     set_dispatch_groups(0, 0);
-    if (sends_proxy_header(service_.settings)) {
-      const SocketAddress server =
-          proxied_server_.value_or(get_local_address(client_.get_descriptor()));
-      backend_.send(encode_proxy_header(service_.settings.client_address,
-                                        {inspector_.get_session().client, server}));
-    }
+    keepalive_.start_mirroring(backend_address_);
+    if (sends_proxy_header(service_.settings)) send_proxy_header();
     if (client_.get_tls() != nullptr)
       backend_.start_tls(start_backend_handshake(), service_.resources.workers);
     return WaitReason::None;
   }
   return WaitReason::Backend;
+}
+
+void TcpConnection::send_proxy_header() {
+  if (!proxy_header_.empty()) return backend_.send(proxy_header_);
+  const SocketAddress server =
+      proxied_server_.value_or(get_local_address(client_.get_descriptor()));
+  backend_.send(encode_proxy_header(service_.settings.client_address,
+                                    {inspector_.get_session().client, server}));
 }
 
 // The kernel completes the guard's side of a connection that overflows the accept queue, and then
@@ -462,7 +464,9 @@ void TcpConnection::handle_unused_backend_end() {
 
 void TcpConnection::relay_output() {
   client_.flush();
-  if (!client_.is_flushed() || !(backend_.is_readable() || restart_deadline_)) return;
+  if (!client_.is_flushed() ||
+      !(backend_.is_readable() || backend_.has_urgent_byte() || restart_deadline_))
+    return;
   if (const std::size_t length = transfer_output(); length > 0) {
     if (++reply_count_ % kCpuSampleReplyCount == 0) {
       set_dispatch_groups(get_incoming_cpu(client_.get_descriptor()),
@@ -479,6 +483,8 @@ void TcpConnection::relay_output() {
   }
   if (backend_.has_input_ended() || (backend_.has_urgent_data() && !backend_.is_readable()))
     handle_backend_end();
+  if (backend_.has_urgent_byte() && client_.is_flushed() && backend_.forward_urgent_byte(client_))
+    has_exchanged_data_ = has_relayed_output_ = true;
   if (backend_.is_readable() && client_.is_flushed()) resume_timer_.start();
 }
 
@@ -536,7 +542,23 @@ TcpConnection::WaitReason TcpConnection::relay_input() {
     inspector_.end_input();
     inspector_.release_frames(get_current_time());
   }
-  return get_inspector_wait_reason();
+  return client_.has_urgent_byte() ? relay_urgent_input() : get_inspector_wait_reason();
+}
+
+// Only the service knows whether it reads the byte as part of its stream, so no replica can show
+// that the byte is harmless.
+TcpConnection::WaitReason TcpConnection::relay_urgent_input() {
+  if (inspector_.get_held_bytes() > 0 || !backend_.is_flushed()) return get_inspector_wait_reason();
+  const TimePoint current_time = get_current_time();
+  if (inspector_.is_gate_closed(current_time)) return WaitReason::Gate;
+  if (must_screen_input(current_time)) {
+    client_.break_connection(/*is_input_truncated=*/true);
+  } else if (client_.forward_urgent_byte(backend_)) {
+    has_exchanged_data_ = true;
+    resend_count_ = kMaxResendCount;  // The inspector cannot repeat it.
+    resume_timer_.start();
+  }
+  return WaitReason::None;
 }
 
 bool TcpConnection::may_send_input() {
@@ -587,6 +609,7 @@ void TcpConnection::discard_input() {
   connect_entry_.leave_queue();
   backend_.flush();
   std::ignore = client_.receive(get_buffer());
+  client_.discard_urgent_byte();
   if (client_.is_readable()) resume_timer_.start();
 }
 
@@ -629,15 +652,14 @@ std::pair<TcpConnection::IdleAction, Duration> TcpConnection::choose_idle_action
   if (phase_ == Phase::FirstInput) return {IdleAction::Connect, kFirstInputTimeout};
   if (is_terminated() && !backend_.has_output_ended()) {
     // In a flood, the grace periods would occupy the service's workers.
-    if (!has_exchanged_data_ ||
-        service_.screening.get_flood_control().is_flooded(get_current_time()))
+    if (!has_exchanged_data_ || service_.screening.is_flooded(get_current_time()))
       return {IdleAction::EndInput, {}};
     const bool expects_reply =
         get_listener().framing == Framing::Http && !inspector_.get_session().is_answered;
     return {IdleAction::EndInput, expects_reply ? kHttpReplyGracePeriod : kReplyGracePeriod};
   }
-  if (client_.has_input_ended() || backend_.has_input_ended() || client_.is_broken() ||
-      is_discarding_input()) {
+  // The end of the client's input starts no timeout, because the service may still be working.
+  if (backend_.has_input_ended() || client_.is_broken() || is_discarding_input()) {
     return {IdleAction::Close, settings.half_close_timeout};
   }
   return {IdleAction::None, {}};

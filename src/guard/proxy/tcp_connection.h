@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "guard/proxy/client_session.h"
+#include "guard/proxy/keepalive_mirror.h"
 #include "guard/proxy/proxy_protocol.h"
 #include "guard/proxy/release_queue.h"
 #include "guard/proxy/stream_socket.h"
@@ -76,15 +77,13 @@ class TcpConnection final : public ClientSession {
     Close
   };
 
+  // Screening prefers HTTP/1.1, which a service with HTTP/2 chooses only if it is offered alone.
+  enum class OfferStep : std::uint8_t { Complete, OnlyHttp1, CompleteAgain };
+
   void resume_transfer() override;
   void abort_session() override;
   void send_to_backend(ByteView input) override;
-  void handle_wait_start() override;
 
-  // May destroy this object.
-  void poll_stop_command();
-  // A stop command's request must not reach the service of a later supervisor.
-  [[nodiscard]] bool is_expired_stop_command() const;
   [[nodiscard]] Result<> read_proxy_header();
   // `input` followed the PROXY header.
   void start_client_stream(ByteView input);
@@ -94,12 +93,14 @@ class TcpConnection final : public ClientSession {
   [[nodiscard]] tl::expected<Bytes, WaitReason> negotiate_protocol(const tls::ProtocolOffer& offer);
   // Ends a connection that has only negotiated. Call it again on resumption until it returns true.
   [[nodiscard]] bool close_unused_backend();
+  [[nodiscard]] bool must_offer_again(const tls::ProtocolOffer& offer, ByteView answer) const;
   [[nodiscard]] bool must_ask_service(const ProtocolChoice* choice) const;
   Bytes record_protocol_choice(const tls::ProtocolOffer& offer, Bytes protocol);
   [[nodiscard]] tls::Stream start_backend_handshake();
   [[nodiscard]] Phase choose_first_phase() const;
   [[nodiscard]] WaitReason inspect_first_input();
   [[nodiscard]] WaitReason establish_backend();
+  void send_proxy_header();
   void schedule_reconnect();
   [[nodiscard]] bool reserve_backlog_slot();
   [[nodiscard]] bool reserve_deferred_backlog_slot();
@@ -113,6 +114,7 @@ class TcpConnection final : public ClientSession {
   // Returns the number of bytes read from the service.
   [[nodiscard]] std::size_t transfer_output();
   [[nodiscard]] WaitReason relay_input();
+  [[nodiscard]] WaitReason relay_urgent_input();
   [[nodiscard]] bool may_send_input();
   [[nodiscard]] bool must_await_service_read();
   [[nodiscard]] WaitReason relay_end_of_input();
@@ -138,10 +140,10 @@ class TcpConnection final : public ClientSession {
   ReleaseQueueEntry connect_entry_;
   StreamSocket client_;
   StreamSocket backend_;
+  KeepaliveMirror keepalive_{service_, client_, backend_, [this] { abort_session(); }};
   EventLoop::Timer idle_timer_;  // Restarts whenever data moves. Also limits a handshake.
-  EventLoop::Timer stop_command_timer_{service_.resources.loop, [this] { poll_stop_command(); }};
   std::function<void()> on_finish_;
-  Bytes proxy_header_;
+  Bytes proxy_header_;  // A trusted proxy's, while it is incomplete or if it is passed on.
   SocketAddress backend_address_;
   std::optional<SocketAddress> proxied_server_;  // From a trusted proxy's header.
   IdleAction idle_action_ = IdleAction::None;
@@ -152,14 +154,12 @@ class TcpConnection final : public ClientSession {
   std::optional<TimePoint> restart_deadline_;
   std::size_t unacknowledged_bytes_ = 0;  // At the previous call of forward_reset.
   std::uint64_t input_offset_ = 0;  // Of the client's first byte, in the TCP stream to the service.
-  std::optional<std::uint32_t> client_inode_;  // 0 for a remote client. Absent until it is queried.
   std::uint32_t read_poll_count_ = 0;
   Phase phase_;
+  OfferStep offer_step_ = OfferStep::Complete;
   std::uint8_t resend_count_ = 0;
   std::uint8_t reconnect_count_ = 0;
-  std::uint8_t reply_count_ = 0;  // Wraps around.
-  bool is_http1_refused_ = false;
-  bool is_offer_reduced_ = false;           // The service has been offered HTTP/1.1 alone.
+  std::uint8_t reply_count_ = 0;            // Wraps around.
   bool is_closing_unused_backend_ = false;  // The client's handshake pauses meanwhile.
   bool has_exchanged_data_ = false;
   bool has_relayed_output_ = false;

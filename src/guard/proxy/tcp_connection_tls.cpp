@@ -11,6 +11,10 @@ constexpr std::size_t kMaxChoiceCount = 256;
 // For a service that ignores the end of its input.
 constexpr Duration kUnusedCloseTimeout = std::chrono::seconds(1);
 
+bool can_reduce_offer(const tls::ProtocolOffer& offer) {
+  return offer.protocols.size() > 1 && offer.get_preferred_protocol() == tls::kHttp1Protocol;
+}
+
 }  // namespace
 
 void TcpConnection::continue_negotiation(const tls::ProtocolOffer& offer) {
@@ -37,35 +41,38 @@ tl::expected<Bytes, TcpConnection::WaitReason> TcpConnection::negotiate_protocol
   } else if (backend_.is_open() || must_ask_service(choice)) {
     const WaitReason reason = establish_backend();
     phase_ = Phase::Handshake;
-    const bool can_guess =
-        choice != nullptr || offer.protocols.size() == 1 ||
-        (offer.get_preferred_protocol() == tls::kHttp1Protocol && !is_http1_refused_);
+    const bool can_guess = choice != nullptr || offer.protocols.size() == 1 ||
+                           (offer.get_preferred_protocol() == tls::kHttp1Protocol &&
+                            offer_step_ != OfferStep::CompleteAgain);
     if (reason != WaitReason::None && (backend_.is_open() || !can_guess))
       return tl::unexpected(reason);
   }
-  // The client is not at fault if the reduced offer fails, so that handshake is completed.
-  if (is_offer_reduced_ && backend_.is_finished_withheld() &&
-      backend_.get_tls()->get_application_protocol().empty())
-    backend_.release_finished();
-  if (backend_.is_finished_withheld())
-    return record_protocol_choice(offer, backend_.get_tls()->get_application_protocol());
-  if (backend_.is_in_handshake()) {
+  if (backend_.is_in_handshake() && !backend_.is_finished_withheld()) {
     if (backend_.is_readable()) resume_timer_.start();
     return tl::unexpected(WaitReason::Backend);
   }
   if (const tls::Stream* stream = backend_.get_tls()) {
-    // A service without HTTP/1.1 refuses the handshake, or completes it without a protocol.
-    const bool must_offer_rest = is_offer_reduced_ && stream->get_application_protocol().empty();
-    if (stream->is_established() && !must_offer_rest)
-      return record_protocol_choice(offer, stream->get_application_protocol());
+    const bool has_answered = backend_.is_finished_withheld() || stream->is_established();
+    const Bytes protocol = has_answered ? stream->get_application_protocol() : Bytes();
+    const bool is_repeated = must_offer_again(offer, protocol);
+    if (has_answered && !is_repeated) return record_protocol_choice(offer, protocol);
     if (!close_unused_backend()) return tl::unexpected(WaitReason::Backend);
-    if (is_offer_reduced_) {
-      is_http1_refused_ = true;
+    if (is_repeated) {
+      offer_step_ =
+          offer_step_ == OfferStep::Complete ? OfferStep::OnlyHttp1 : OfferStep::CompleteAgain;
       resume_timer_.start();
       return tl::unexpected(WaitReason::Backend);
     }
   }
   return choice != nullptr ? choice->protocol : offer.get_preferred_protocol();
+}
+
+// A service without HTTP/1.1 refuses that offer, or chooses no protocol. A service without ALPN
+// keeps its first connection. The others' handshakes stay incomplete, so they send no greeting.
+bool TcpConnection::must_offer_again(const tls::ProtocolOffer& offer, ByteView answer) const {
+  if (offer_step_ == OfferStep::OnlyHttp1) return answer.empty();
+  return offer_step_ == OfferStep::Complete && can_reduce_offer(offer) && !answer.empty() &&
+         answer != tls::kHttp1Protocol;
 }
 
 // After a complete handshake, a reset would raise SIGPIPE in a service that sends a greeting or
@@ -96,7 +103,7 @@ bool TcpConnection::close_unused_backend() {
 
 // During an attack an old answer spares the service the connections of blocked sessions.
 bool TcpConnection::must_ask_service(const ProtocolChoice* choice) const {
-  return is_http1_refused_ || choice == nullptr ||
+  return offer_step_ != OfferStep::Complete || choice == nullptr ||
          choice->backend_generation != service_.backend_generation ||
          (get_current_time() >= choice->expiry_time && choose_first_phase() == Phase::Connecting);
 }
@@ -112,14 +119,15 @@ tls::Stream TcpConnection::start_backend_handshake() {
   const tls::ProtocolOffer* offer = client_.get_pending_offer();
   if (offer == nullptr)
     return tls::Stream::connect(client_.get_tls()->get_client_request(), &group_.tls_tickets);
-  // A service that chooses no protocol at all would otherwise get two connections each time.
+  // The previous answer spares the service further connections.
   const auto entry = group_.protocol_choices.find(*offer);
-  is_http1_refused_ |= entry != group_.protocol_choices.end() &&
-                       entry->second.backend_generation == service_.backend_generation &&
-                       entry->second.protocol.empty();
-  is_offer_reduced_ = !is_http1_refused_ && offer->protocols.size() > 1 &&
-                      offer->get_preferred_protocol() == tls::kHttp1Protocol;
-  if (!is_offer_reduced_) return tls::Stream::connect_with_offer(*offer);
+  if (offer_step_ == OfferStep::Complete && can_reduce_offer(*offer) &&
+      entry != group_.protocol_choices.end() &&
+      entry->second.backend_generation == service_.backend_generation) {
+    offer_step_ = entry->second.protocol == tls::kHttp1Protocol ? OfferStep::OnlyHttp1
+                                                                : OfferStep::CompleteAgain;
+  }
+  if (offer_step_ != OfferStep::OnlyHttp1) return tls::Stream::connect_with_offer(*offer);
   return tls::Stream::connect_with_offer(
       {offer->server_name, {Bytes(tls::kHttp1Protocol)}, offer->excludes_tls13, offer->ciphers});
 }

@@ -1,8 +1,9 @@
 #include <list>
 
-#include "guard/proxy/admission_queue.h"
 #include "guard/proxy/listener.h"
 #include "guard/proxy/tcp_connection.h"
+#include "guard/screening/admission_queue.h"
+#include "platform/clock.h"
 
 namespace tocsin {
 namespace {
@@ -16,7 +17,7 @@ class TcpListener final : public Listener {
         listener_index_(listener_index),
         watch_(service.resources.loop, [this](EventLoop::Readiness) { accept_clients(); }),
         pause_timer_(service.resources.loop, [this] { watch_.set_enabled(true); }),
-        admission_queue_(service, std::bind_front(&TcpListener::start_connection, this)) {}
+        admission_queue_(service) {}
   ~TcpListener() override { service_.capacity.remove_connections(this, connections_.size()); }
 
   Result<> open_socket(FileDescriptor socket) override {
@@ -34,6 +35,21 @@ class TcpListener final : public Listener {
   }
 
  private:
+  class QueuedConnection final : public AdmissionQueue::Connection {
+   public:
+    QueuedConnection(TcpListener& listener, FileDescriptor client, const SocketAddress& peer)
+        : listener_(listener), client_(std::move(client)), peer_(peer) {}
+
+    void start_connection(std::uint64_t admission_id) override {
+      listener_.start_connection(std::move(client_), peer_, admission_id);
+    }
+
+   private:
+    TcpListener& listener_;
+    FileDescriptor client_;
+    SocketAddress peer_;
+  };
+
   // An accept that finds nothing costs about as much as one that succeeds. So a quiet loop accepts
   // once, and a busy one gives new clients a share that matches the others'.
   void accept_clients() {
@@ -61,7 +77,10 @@ class TcpListener final : public Listener {
       ++service_.counters.denied_count;
       return;
     }
-    admission_queue_.add_client(std::move(client), peer);
+    if (!service_.screening.must_limit_connections(peer.address(), get_current_time()))
+      return start_connection(std::move(client), peer, 0);
+    admission_queue_.add_connection(
+        peer.address(), std::make_unique<QueuedConnection>(*this, std::move(client), peer));
   }
 
   void start_connection(FileDescriptor client, const SocketAddress& peer,

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "guard/proxy/flow_socket.h"
 #include "platform/clock.h"
 
 namespace tocsin {
@@ -27,7 +28,6 @@ UdpFlow::UdpFlow(ServiceContext& service, std::size_t listener_index, UdpFlowGro
 }
 
 UdpFlow::~UdpFlow() {
-  close_backend();
   service_.capacity.remove_flow(capacity_handle_);
   group_.held_bytes -= accounted_held_bytes_;
   service_.counters.dropped_datagram_count += inspector_.get_held_frame_count();
@@ -101,7 +101,7 @@ void UdpFlow::abort_session() { group_.destroy_flow(addresses_); }
 // the old instance.
 void UdpFlow::follow_service_restart() {
   if (take_backend_change()) {
-    close_backend();
+    backend_.close();
     inspector_.restart_history(last_activity_time_);
   }
   update_backend_address();  // Screening needs the session's socket_index.
@@ -141,7 +141,7 @@ void UdpFlow::update_backend_address() {
                                                                : unmap_address(addresses_.local));
     if (backend_.is_open() && backend_address_ &&
         get_local_address(backend_.get_descriptor()).protocol() != backend_address_->protocol())
-      close_backend();
+      backend_.close();
   }
 }
 
@@ -149,23 +149,12 @@ Result<> UdpFlow::open_backend() {
   update_backend_address();
   if (backend_.is_open()) return {};
   default_address_ = get_backend_address();
-  const bool is_transparent = service_.settings.client_address == ClientAddressMode::Transparent;
-  const SocketAddress& client = inspector_.get_session().client;
-  asio::ip::address source = (is_transparent ? client : default_address_).address();
-  if (backend_address_ && backend_address_->protocol() != default_address_.protocol())
-    source = asio::ip::make_address(backend_address_->address().is_v6() ? "::1" : "127.0.0.1");
   overflow_count_ = 0;
-  return service_.resources.source_ports.open_socket(client, source, is_transparent)
+  return open_flow_socket(inspector_.get_session().client,
+                          backend_address_.value_or(default_address_))
       .and_then([this](FileDescriptor descriptor) {
         return backend_.open(std::move(descriptor), EventLoop::Trigger::WhileReadable);
       });
-}
-
-void UdpFlow::close_backend() {
-  if (!backend_.is_open()) return;
-  service_.resources.source_ports.release_port(inspector_.get_session().client,
-                                               get_local_address(backend_.get_descriptor()).port());
-  backend_.close();
 }
 
 void UdpFlow::send_to_backend(ByteView input) {

@@ -54,7 +54,6 @@ class UdpFlow final : public ClientSession {
 
   [[nodiscard]] Result<> open_backend();
   void update_backend_address();
-  void close_backend();
   void record_activity();
   void follow_service_restart();
   void forget_released_datagrams();

@@ -21,7 +21,8 @@ ClassificationQueue::ClassificationQueue(EventLoop& loop, AgentChannel& agent,
 
 std::uint64_t ClassificationQueue::enqueue_request(Request request) {
   const std::uint64_t request_id = ++last_request_id_;
-  queue_.enqueue_entry({request_id, request.client, request.risk});
+  request.entry.screening_id = request_id;
+  queue_.enqueue_entry(request.entry);
   queued_requests_.emplace(request_id, std::move(request));
   schedule_dispatch();
   return request_id;
@@ -56,13 +57,15 @@ void ClassificationQueue::schedule_dispatch() {
 void ClassificationQueue::dispatch_requests() {
   while (outstanding_requests_.size() < kMaxOutstandingCount && agent_.is_open() &&
          context_.gate.has_filters) {
-    const std::optional<std::uint64_t> request_id = queue_.dequeue_entry();
-    if (!request_id) return;
+    const std::optional<ScreeningEntry> entry =
+        queue_.dequeue_entry(is_throttled_ && !outstanding_requests_.empty());
+    if (!entry) return;
+    const std::uint64_t request_id = entry->screening_id;
     const Request& request =
-        outstanding_requests_.insert(queued_requests_.extract(*request_id)).position->second;
+        outstanding_requests_.insert(queued_requests_.extract(request_id)).position->second;
     guard_wire::Report report;
     report.set_service(context_.settings.name);
-    report.set_screening_id(*request_id);
+    report.set_screening_id(request_id);
     *report.mutable_screening_request() = encode_message(request.get_session());
     agent_.send_report(report);
   }

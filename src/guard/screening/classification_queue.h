@@ -5,7 +5,7 @@
 
 #include "guard/control/agent_channel.h"
 #include "guard/inspection/session_inspector.h"
-#include "guard/screening/screening_queue.h"
+#include "screening/policy/screening_queue.h"
 
 namespace tocsin {
 
@@ -16,8 +16,7 @@ class ClassificationQueue {
   static constexpr std::size_t kMaxOutstandingCount = 4;
 
   struct Request {
-    asio::ip::address client;
-    float risk = kMaxBenignRisk;                   // As in ScreeningEntry.
+    ScreeningEntry entry;                          // Its ID is replaced.
     std::function<ObservedSession()> get_session;  // Called at the request's turn.
     std::function<void(const ScreeningVerdict&)> on_verdict;
   };
@@ -34,6 +33,9 @@ class ClassificationQueue {
   // The agent has gone: each outstanding request is inconclusive.
   void abandon_outstanding_requests();
   void schedule_dispatch();
+  // While throttled, a request outside QueueLane::Ordinary is sent only if none is outstanding. A
+  // flood of such requests then leaves the CPU to the input that has not yet run.
+  void set_throttled(bool is_throttled) { is_throttled_ = is_throttled; }
 
   [[nodiscard]] std::size_t get_request_count() const {
     return queued_requests_.size() + outstanding_requests_.size();
@@ -49,6 +51,7 @@ class ClassificationQueue {
   std::map<std::uint64_t, Request> queued_requests_;
   std::map<std::uint64_t, Request> outstanding_requests_;
   std::uint64_t last_request_id_;
+  bool is_throttled_ = false;
   Duration retry_delay_{};  // It doubles with each consecutive inconclusive verdict.
 };
 

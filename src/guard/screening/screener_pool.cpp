@@ -12,8 +12,8 @@ using namespace std::chrono_literals;
 constexpr std::size_t kMaxOutstandingBytes = std::size_t{4} << 20;
 // A shorter backlog is gone before another screener would be ready.
 constexpr Duration kScaleUpDelay = 50ms;
-constexpr std::size_t kMinScaleUpCount = 8;
-constexpr float kMaxUnthrottledRisk = 2.5;
+constexpr std::size_t kMinScaleUpCount = 3;
+constexpr Duration kSlowResultInterval = 20ms;
 constexpr Duration kStallTimeout = 1s;
 constexpr Duration kMinRetryDelay = 100ms;
 constexpr Duration kMaxRetryDelay = 5s;
@@ -50,26 +50,27 @@ screening_wire::Request* ScreenerPool::add_notification() {
 }
 
 bool ScreenerPool::is_stalled(TimePoint current_time) const {
-  return is_ready() && !screeners_.front().request_bytes.empty() &&
+  return is_ready() && !screeners_.front().requests.empty() &&
          current_time - screeners_.front().progress_time > kStallTimeout;
-}
-
-bool ScreenerPool::is_next_request_throttled() const {
-  return is_throttled_ && queue_.size() > 0 && queue_.get_lowest_risk() > kMaxUnthrottledRisk;
 }
 
 void ScreenerPool::dispatch_requests() {
   while (Screener* const screener = find_free_screener()) {
-    const auto request_id = queue_.dequeue_entry();
-    if (!request_id) break;
+    const auto entry = queue_.dequeue_entry(screener->suspect_count >= limits_.max_suspect_count);
+    if (!entry) break;
     screening_wire::Request& request = screener->channel.add_request(true);
-    request.set_request_id(*request_id);
-    handlers_.build_request(*request_id, request);
-    if (screener->request_bytes.empty()) {
+    request.set_request_id(entry->screening_id);
+    handlers_.build_request(entry->screening_id, request);
+    if (screener->requests.empty()) {
       screener->silent_duration = {};
       screener->progress_time = get_current_time();
     }
-    screener->outstanding_bytes += screener->request_bytes[*request_id] = request.ByteSizeLong();
+    const auto [position, is_new] = screener->requests.try_emplace(
+        entry->screening_id,
+        OutstandingRequest{request.ByteSizeLong(), entry->lane != QueueLane::Ordinary});
+    if (!is_new) continue;
+    screener->outstanding_bytes += position->second.byte_count;
+    screener->suspect_count += position->second.is_suspect ? 1 : 0;
   }
   start_needed_screener();
 }
@@ -77,27 +78,31 @@ void ScreenerPool::dispatch_requests() {
 ScreenerPool::Screener* ScreenerPool::find_free_screener() {
   Screener* best = nullptr;
   for (Screener& screener : screeners_) {
-    const std::size_t max_count =
-        best != nullptr ? best->request_bytes.size() : limits_.max_outstanding_count;
-    if (screener.is_ready && screener.request_bytes.size() < max_count &&
-        screener.outstanding_bytes < kMaxOutstandingBytes) {
+    const bool is_slow = limits_.runs_in_sequence && screener.result_interval > kSlowResultInterval;
+    if (screener.is_ready && screener.outstanding_bytes < kMaxOutstandingBytes &&
+        screener.requests.size() < (is_slow ? 1 : limits_.max_outstanding_count) &&
+        (best == nullptr || screener.requests.size() < best->requests.size())) {
       best = &screener;
     }
-    if (is_next_request_throttled()) break;
   }
   return best;
 }
 
 void ScreenerPool::start_needed_screener() {
-  const bool has_backlog = !is_next_request_throttled() && queue_.size() >= kMinScaleUpCount &&
-                           !screeners_.empty() && screeners_.back().is_ready;
-  if (!has_backlog) backlog_start_time_.reset();
-  if (has_backlog && !backlog_start_time_) backlog_start_time_ = get_current_time();
-  const bool is_needed = screeners_.empty()
-                             ? queue_.size() > 0
-                             : has_backlog && screeners_.size() < limits_.max_screener_count &&
-                                   get_current_time() - *backlog_start_time_ > kScaleUpDelay;
-  if (!is_needed || start_timer_.is_pending()) return;
+  if (queue_.size() > 0) start_first_screener();
+  if (queue_.size() < kMinScaleUpCount || screeners_.empty() || !screeners_.back().is_ready ||
+      screeners_.size() >= limits_.max_screener_count)
+    return backlog_start_time_.reset();
+  if (!backlog_start_time_) backlog_start_time_ = get_current_time();
+  if (get_current_time() - *backlog_start_time_ > kScaleUpDelay) start_screener();
+}
+
+void ScreenerPool::start_first_screener() {
+  if (screeners_.empty()) start_screener();
+}
+
+void ScreenerPool::start_screener() {
+  if (start_timer_.is_pending()) return;
   if (const std::uint64_t screener_id = handlers_.request_screener(); screener_id != 0) {
     screeners_.emplace_back(*this, screener_id);
     check_timer_.start_if_idle(kCheckInterval);
@@ -113,11 +118,14 @@ void ScreenerPool::attach_screener(std::uint64_t screener_id, FileDescriptor& so
 void ScreenerPool::handle_results(Screener& screener, const screening_wire::ResultBatch& batch) {
   screener.is_ready = true;
   screener.has_results |= batch.results_size() > 0;
-  screener.progress_time = get_current_time();
+  const TimePoint previous_time = std::exchange(screener.progress_time, get_current_time());
+  if (batch.results_size() > 0) screener.result_interval = screener.progress_time - previous_time;
   screener.silent_duration = retry_delay_ = {};
   for (const screening_wire::Result& result : batch.results()) {
-    if (const auto node = screener.request_bytes.extract(result.request_id()))
-      screener.outstanding_bytes -= node.mapped();
+    const auto node = screener.requests.extract(result.request_id());
+    if (!node) continue;
+    screener.outstanding_bytes -= node.mapped().byte_count;
+    screener.suspect_count -= node.mapped().is_suspect ? 1 : 0;
   }
   handlers_.on_results(batch);
   if (queue_.size() > 0) schedule_dispatch();
@@ -130,7 +138,7 @@ void ScreenerPool::remove_screener(Screener& screener) {
   }
   screening_wire::ResultBatch batch;
   batch.set_has_lost_sessions(true);
-  for (const auto& [request_id, byte_count] : screener.request_bytes) {
+  for (const auto& [request_id, request] : screener.requests) {
     screening_wire::Result& result = *batch.add_results();
     result.set_request_id(request_id);
     result.set_outcome(screening_wire::LOST);
@@ -157,8 +165,8 @@ void ScreenerPool::check_screeners() {
     Screener& screener = *next++;
     screener.silent_duration += kCheckInterval;
     // Only the first screener is worth its memory between attacks.
-    const bool is_retained = screener.request_bytes.empty() && &screener == &screeners_.front();
-    if (screener.silent_duration >= (is_retained ? kIdleTimeout : kResultTimeout))
+    const bool is_retained = screener.requests.empty() && &screener == &screeners_.front();
+    if (screener.silent_duration >= (is_retained ? limits_.idle_timeout : kResultTimeout))
       remove_screener(screener);
   }
   if (!screeners_.empty()) check_timer_.start(kCheckInterval);

@@ -4,20 +4,23 @@
 #include <unordered_map>
 
 #include "guard/screening/screener_channel.h"
-#include "guard/screening/screening_queue.h"
+#include "screening/policy/screening_queue.h"
 
 namespace tocsin {
 
 // The screeners of one role, and the requests that wait for them in the order of ScreeningQueue.
-// A screener starts when a request needs it, and stops after kIdleTimeout. Handlers run from the
-// event loop only.
+// A screener starts when a request or a lasting backlog needs it. The first stops after
+// Limits::idle_timeout, and the others sooner. Handlers run from the event loop only.
 class ScreenerPool {
  public:
-  static constexpr Duration kIdleTimeout = std::chrono::minutes(10);
-
   struct Limits {
     std::size_t max_screener_count = 1;
-    std::size_t max_outstanding_count = 1;  // For each screener.
+    // These three are for each screener. One that has been slow gets one request at a time if
+    // runs_in_sequence, so that the queue's order decides the wait.
+    std::size_t max_outstanding_count = 1;
+    std::size_t max_suspect_count = max_outstanding_count;  // Outside QueueLane::Ordinary.
+    bool runs_in_sequence = false;
+    Duration idle_timeout = std::chrono::minutes(10);
   };
 
   struct Handlers {
@@ -42,8 +45,8 @@ class ScreenerPool {
   // Call it outside the handlers. Later requests start new screeners.
   void stop_screeners();
   void replace_replicas();
-  // A throttled pool runs the most probable exploits only in its first screener.
-  void set_throttled(bool is_throttled) { is_throttled_ = is_throttled; }
+  // Does nothing if the pool has a screener, or its last one has just failed.
+  void start_first_screener();
   void schedule_dispatch() { dispatch_timer_.start_if_idle(); }
 
   [[nodiscard]] std::size_t get_queued_count() const { return queue_.size(); }
@@ -58,24 +61,30 @@ class ScreenerPool {
   [[nodiscard]] bool has_failed() const { return retry_delay_ > Duration::zero() && !is_ready(); }
 
  private:
+  struct OutstandingRequest {
+    std::size_t byte_count = 0;
+    bool is_suspect = false;
+  };
+
   struct Screener {
     Screener(ScreenerPool& pool, std::uint64_t id);
 
     std::uint64_t screener_id;
     ScreenerChannel channel;
-    std::unordered_map<std::uint64_t, std::size_t>
-        request_bytes;  // Of outstanding requests, by ID.
+    std::unordered_map<std::uint64_t, OutstandingRequest> requests;  // By ID.
     std::size_t outstanding_bytes = 0;
+    std::size_t suspect_count = 0;
+    Duration result_interval = Duration::max();  // The time that its latest results took.
     Duration silent_duration{};
     TimePoint progress_time;
     bool has_results = false;
     bool is_ready = false;
   };
 
-  [[nodiscard]] bool is_next_request_throttled() const;
   void dispatch_requests();
   [[nodiscard]] Screener* find_free_screener();
   void start_needed_screener();
+  void start_screener();
   void handle_results(Screener& screener, const screening_wire::ResultBatch& batch);
   void remove_screener(Screener& screener);
   void check_screeners();
@@ -90,7 +99,6 @@ class ScreenerPool {
   EventLoop::Timer check_timer_;
   Duration retry_delay_{};
   std::optional<TimePoint> backlog_start_time_;
-  bool is_throttled_ = false;
 };
 
 }  // namespace tocsin

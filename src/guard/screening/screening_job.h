@@ -5,37 +5,56 @@
 #include <memory>
 
 #include "guard/inspection/session_log.h"
-#include "guard/screening/guess_trials.h"
-#include "guard/screening/input_features.h"
-#include "guard/screening/screening_queue.h"
 #include "guard/screening/screening_verdict.h"
+#include "screening/policy/screening_queue.h"
 #include "screening/screening.pb.h"
 
 namespace tocsin {
 
 // The runs that one input can need, in the order in which they can occur.
 enum class ScreeningStage : std::uint8_t {
-  Precheck,               // Isolated, to keep a probable exploit out of the shared replica.
-  Shared,                 // In the shared replica. Most input needs no other run.
-  Candidate,              // No run: it waits for the runs of the other input of a failed round.
-  Attribution,            // Isolated, after a failed round.
-  NoHistory,              // Isolated, because the shared replica's history has a gap.
-  EndProbe,               // Isolated, and followed by the end of the stream.
-  Literal,                // Isolated, without some of the replica's guesses.
-  Confirmation,           // In a fresh replica, after an isolated hit.
-  Unproven,               // No run: it can neither pass nor be blocked, and waits for coverage.
+  Shared,                 // In the replica that follows the session. Most input needs no other run.
+  Isolated,               // Alone, because that run failed or did not finish.
+  NoHistory,              // Alone, because the shared replica's history has a gap.
+  EndProbe,               // Alone, and followed by the end of the stream.
+  Literal,                // Alone, because the shared replica has changed the input by a guess.
+  NativeClassification,   // In a fresh replica, which spares the agent's if it shows nothing new.
+  Unresolved,             // No run: the input has no verdict and may not pass, so it waits.
   Classification,         // By the agent, after an isolated crash or a new program.
   HistoryClassification,  // By the agent, without the input.
 };
 
-// What a run in an isolated or fresh replica contains besides the input.
+// What a run outside the shared replica contains besides the input.
 struct IsolationScope {
   bool has_history = true;
   bool has_recent_sessions = false;  // The client's latest other sessions.
   bool has_end_of_input = false;
-  binding::GuessSet literal_guesses = 0;
-  // A reused one has not opened the session's reply port, or cannot probe an adjacent guess.
-  bool needs_fresh_replica = false;
+  bool needs_fresh_replica = false;  // To prove a hit, or to open the session's reply port.
+};
+
+// What the runs of one input have shown.
+struct ScreeningEvidence {
+  screening_wire::Outcome shared_outcome = screening_wire::CLEAN;
+  bool is_attributed = false;      // No other input can have caused shared_outcome.
+  bool follows_hit = false;        // That replica had run an exploit before.
+  bool has_guesses = false;        // It has changed the input, which has not yet run unchanged.
+  bool reports_edges = false;      // As in screening_wire::Result.
+  bool has_pending_sleep = false;  // In an isolated replica, so a program may follow a due time.
+  bool has_hit = false;            // In any replica, and no later run has refuted it.
+
+  // These describe the latest run.
+  screening_wire::Outcome outcome = screening_wire::CLEAN;
+  bool is_only_result = false;  // Of its round, so its programs are probably its own.
+  // It was on a stream that the client has not sent: one with a gap, or without its start. A
+  // failure of such a run proves nothing.
+  bool is_inexact = false;
+  bool has_failed_at_invented_end = false;  // In EndProbe.
+  bool has_reply = false;
+  bool ends_request = false;  // The end of the stream cannot turn the input into an exploit.
+  BugId bug_id;
+  std::vector<Bytes> exec_signatures;  // Those that await classification.
+
+  bool discards_history = false;  // As in ScreeningDecision.
 };
 
 // One input on its way through screening.
@@ -49,37 +68,21 @@ struct ScreeningJob {
   std::uint64_t frame_index = 0;
   std::function<void(const ScreeningDecision&)> on_decision;  // Empty in observe mode.
   TimePoint start_time;
-  InputFeatures features;
-  float content_risk = 0;
-  bool is_unusual = true;       // As in WaitingInput.
-  TimePoint next_ranking_time;  // When those two and entry.risk are estimated again.
 
   ScreeningStage stage = ScreeningStage::Shared;
-  bool is_running = false;  // A screener has the stage's request.
   IsolationScope scope;
-  std::uint64_t round_id = 0;        // The failed round of which it is a candidate, or 0.
+  ScreeningEvidence evidence;
+  bool is_running = false;  // A screener has the stage's request.
+  bool has_tried_archive = false;
+  bool is_sample = false;  // Its classification is optional.
+  std::size_t shard_index = 0;
   std::uint64_t replica_number = 0;  // The shared replica for which its request was built.
   std::uint64_t classification_id = 0;
   std::size_t retry_count = 0;
-  std::size_t discarded_run_count = 0;  // Consecutive isolated runs with has_discarded_input.
-  bool has_complete_run = false;        // A replica has survived the whole input.
-  bool is_prechecked = false;           // Its Precheck was clean.
-  bool has_failed_alone = false;
-  // Its latest run was on a stream that the client has not sent: one with a gap, or without its
-  // start. A failure of such a run proves nothing.
-  bool is_run_inexact = false;
-  bool has_inexact_failure = false;
-  bool has_tried_archive = false;
-  bool has_failed_at_invented_end = false;  // In EndProbe.
-  bool has_reply = false;
-  bool ends_request = false;  // The end of the stream cannot turn the input into an exploit.
-  bool discards_history = false;
-  GuessTrials guess_trials;
-  BugId bug_id;
-  std::vector<Bytes> exec_signatures;     // Those that await classification.
-  std::vector<std::uint64_t> source_ids;  // Of its latest request, from connection_index 1 on.
+  std::size_t discarded_run_count = 0;      // Consecutive isolated runs with has_discarded_input.
+  TimePoint retry_time = TimePoint::max();  // In stage Unresolved.
+  std::vector<std::uint64_t> source_ids;    // Of its latest request, from connection_index 1 on.
 
-  [[nodiscard]] bool is_probable_exploit() const { return entry.risk > kMaxBenignRisk; }
   // The session's frames up to the end of the input. The end of the stream counts as one.
   [[nodiscard]] std::uint64_t get_end_frame_count() const {
     return frame_index + std::max<std::size_t>(input.frame_count, 1);

@@ -24,13 +24,13 @@ struct ScreeningVerdict {
 };
 
 // What the agent knows about the protection of a service's proven bugs.
-struct ScreeningPolicy {
+struct ScreeningCoverage {
   bool is_covered = false;  // The live service has an execution filter for each of them.
   // Replicas have a check for each of them. Otherwise a variant that does not crash is invisible.
   bool is_checked = false;
   bool has_live_hit = false;  // Forwarded input has reached one of them.
 
-  bool operator==(const ScreeningPolicy&) const = default;
+  bool operator==(const ScreeningCoverage&) const = default;
 };
 
 // What is known of the client's stream after a ScreeningInput.
@@ -65,7 +65,7 @@ enum class ScreeningAction : std::uint8_t {
   PassUnscreened,
   Split,  // Screen fewer frames: one of them is responsible for a failure of the replica.
   Block,
-  Shed,  // The input may not pass, although nothing is proven.
+  Shed,  // The input has no verdict, and can neither pass nor wait any longer. See ShedCause.
   Retry,
   // The input would be an exploit if the stream ended after it. Screen it again with what follows.
   AwaitInput,

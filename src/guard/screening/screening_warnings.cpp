@@ -7,20 +7,17 @@ namespace {
 
 // Indexed by ShedCause.
 constexpr std::array kShedTexts = {
-    "in a flood, they came from addresses that have sent only exploits",
-    "they failed in a replica, and no fresh replica could confirm that",
-    "no replica could finish them, and they may not pass unscreened",
-    "they failed on an incomplete stream, and a bug has no execution filter",
     "they waited for hold_timeout",
-    "a flood has reached the limit on connections",
+    "attacking addresses have reached their limit on queued connections",
+    "no replica gave a verdict on these datagrams, and they may not pass unscreened",
 };
 
 // Indexed by BacklogCause.
 constexpr std::array kBacklogTexts = {
     "no replica is running",
     "a bug has no execution filter, so the verifier runs all input",
+    "no replica gave a verdict on some input, and it may not pass unscreened",
     "a flood of variants occupies the replicas",
-    "the input that was held for the gate or a restart is being screened",
     "the load exceeds the capacity of the replicas",
 };
 

@@ -10,18 +10,11 @@
 
 namespace tocsin {
 
-// Why input was neither forwarded nor blocked.
-enum class ShedCause : std::uint8_t {
-  HostileClient,
-  UnconfirmedFailure,
-  Inconclusive,
-  UncoveredBug,
-  HoldTimeout,
-  ConnectionLimit,
-};
+// The limit at which input was discarded without a verdict.
+enum class ShedCause : std::uint8_t { HoldTimeout, ConnectionLimit, UnresolvedDatagram };
 
 // Why input waits for screening.
-enum class BacklogCause : std::uint8_t { NoReplica, UncheckedBug, Flood, ReleasedInput, Load };
+enum class BacklogCause : std::uint8_t { NoReplica, UncheckedBug, Unresolved, Flood, Load };
 
 // Turns the recent shedding and backlogs of one service into warnings for status. No I/O.
 class ScreeningWarnings {
@@ -42,7 +35,7 @@ class ScreeningWarnings {
     TimePoint expiry_time;
   };
 
-  std::array<ShedCount, static_cast<std::size_t>(ShedCause::ConnectionLimit) + 1> shed_counts_;
+  std::array<ShedCount, static_cast<std::size_t>(ShedCause::UnresolvedDatagram) + 1> shed_counts_;
   BacklogCause backlog_cause_ = BacklogCause::Load;
   Duration backlog_wait_{};
   TimePoint backlog_expiry_time_;

@@ -109,14 +109,17 @@ void InitProcess::stop_run(Duration timeout) {
 void InitProcess::reap_children() {
   int status = 0;
   int child_id = 0;
+  bool has_run_ended = false;
   while ((child_id = waitpid(-1, &status, WNOHANG | __WALL)) > 0) {
     if (child_id != main_process_id_ || state_ != State::Running) continue;
     main_process_id_ = status == 0 ? find_oldest_child() : 0;
     if (main_process_id_ != 0) continue;
     if (!WIFEXITED(status) || WEXITSTATUS(status) != kLaunchFailureStatus)
       std::ignore = send_service_event(channel_, ServiceStop{describe_exit(status)});
-    stop_run(settings_.stop_timeout);
+    has_run_ended = true;
   }
+  // kill(-1) visits every process of the machine, so it is left out if no child remains.
+  if (has_run_ended && child_id == 0) stop_run(settings_.stop_timeout);
   if (child_id == 0 || state_ == State::Waiting) return;
   state_ = State::Waiting;
   restart_delay_ = get_current_time() - start_time_ >= kMinStableRunTime

@@ -1,46 +1,77 @@
 #include "loader/linux/attachment_table.h"
 
+#include <arpa/inet.h>
 #include <linux/magic.h>
 #include <spdlog/spdlog.h>
 #include <sys/mount.h>
-#include <sys/stat.h>
 #include <sys/vfs.h>
 
+#include <thread>
+
 #include "loader/linux/control_group.h"
-#include "loader/linux/restart_policy.h"
+#include "loader/linux/systemd_client.h"
+#include "loader/linux/unit_drop_in.h"
+#include "loader/linux/unit_location.h"
 #include "observer/linux/observer_process.h"
 #include "process_hooks/linux/kernel_abi.h"
+#include "tls_hooks/linux/tls_hooks.h"
 
 namespace tocsin {
 namespace {
 
-constexpr std::string_view kRecordDirectoryName = "services";
-constexpr std::string_view kRecordExtension = ".record";
 constexpr const char* kMountSource = "tocsin";
+
+// The unit's Slice= may have changed since the record was saved.
+void update_unit_location(loader_wire::Attachment& record) {
+  if (record.unit().empty()) return;
+  if (const Result<> result = locate_attachment(record.unit(), record); !result)
+    spdlog::error("service={}: {}", record.service().name(), result.error().message);
+}
+
+std::vector<ActivatedPort> list_activated_ports(const loader_wire::Attachment& record) {
+  std::vector<ActivatedPort> ports;
+  for (const loader_wire::ActivatedPort& entry : record.activated_ports()) {
+    ActivatedPort port{
+        entry.is_udp() ? IPPROTO_UDP : IPPROTO_TCP, {}, static_cast<std::uint16_t>(entry.port())};
+    const bool is_ipv4 = entry.address().find(':') == std::string::npos;
+    const std::string address = is_ipv4 ? "::ffff:" + entry.address() : entry.address();
+    if (entry.address() == "0.0.0.0" ||
+        inet_pton(AF_INET6, address.c_str(), port.address.data()) == 1)
+      ports.push_back(port);
+  }
+  return ports;
+}
+
+// Does what systemd would on seeing the input. A reply of systemd can take long.
+void activate_unit(const std::string& unit, const Path& cgroup_directory) {
+  if (has_cgroup_processes(cgroup_directory)) return;
+  std::thread([unit] {
+    const Result<> result = SystemdClient::connect().and_then(
+        [&](SystemdClient systemd) { return systemd.activate_unit(unit); });
+    if (!result) spdlog::warn("unit={}: {}", unit, result.error().message);
+  }).detach();
+}
 
 }  // namespace
 
-Path AttachmentTable::get_record_path(ServiceId service_id) const {
-  return directories_.runtime / kRecordDirectoryName /
-         fmt::format("{}{}", service_id, kRecordExtension);
+Path AttachmentTable::get_observer_socket_path(ServiceId service_id) const {
+  return runtime_records_.get_record_path(service_id).replace_extension(".sock");
 }
 
-Path AttachmentTable::get_observer_socket_path(ServiceId service_id) const {
-  return get_record_path(service_id).replace_extension(".sock");
+Path AttachmentTable::get_gate_marker_directory() const {
+  return directories_.state.empty() ? Path() : directories_.runtime / "gated-units";
 }
 
 Result<> AttachmentTable::load_records() {
-  const Path directory = directories_.runtime / kRecordDirectoryName;
-  if (mkdir(directory.c_str(), 0700) != 0 && errno != EEXIST)
-    return make_system_error("cannot create {}", directory.native());
-  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
-    const Path& path = entry.path();
-    if (path.extension() != kRecordExtension) continue;
-    TOCSIN_ASSIGN_OR_RETURN(encoding, read_file(path));
-    if (!records_[std::strtoul(path.stem().c_str(), nullptr, 10)].ParseFromString(encoding))
-      return make_error("{} is damaged", path.native());
+  TOCSIN_ASSIGN_OR_RETURN(records, runtime_records_.load_records());
+  records_ = std::move(records);
+  TOCSIN_ASSIGN_OR_RETURN(enforced_records, persistent_records_.load_records());
+  for (auto& [service_id, record] : enforced_records) {
+    if (records_.contains(service_id)) continue;
+    update_unit_location(record);
+    TOCSIN_RETURN_IF_ERROR(runtime_records_.save_record(service_id, record));
+    records_[service_id] = record;
   }
-  if (records_.empty()) return {};
   // Without its firewall table, the held input of a service is dropped.
   for (const auto& [service_id, record] : records_) {
     if (const auto channel = attach_hooks(service_id, -1); !channel)
@@ -49,8 +80,7 @@ Result<> AttachmentTable::load_records() {
   return {};
 }
 
-std::optional<AttachmentTable::ServiceId> AttachmentTable::find_service(
-    const loader_wire::Service& service) const {
+std::optional<ServiceId> AttachmentTable::find_service(const loader_wire::Service& service) const {
   for (const auto& [service_id, record] : records_) {
     if (record.service().instance() == service.instance() &&
         record.service().name() == service.name()) {
@@ -80,7 +110,9 @@ Result<> AttachmentTable::load_hooks() {
       ProcessHooks::load(directories_.pins)
           .and_then([&](std::unique_ptr<ProcessHooks> hooks) {
             process_hooks_ = std::move(hooks);
-            return NetworkHooks::load(directories_.pins, directories_.cgroup_root);
+            // Only a TLS service needs them, and its status names the missing feature.
+            std::ignore = tls_hooks::load_programs(directories_.pins);
+            return NetworkHooks::load(directories_.pins, directories_.cgroup_root, store_);
           })
           .map([&](std::unique_ptr<NetworkHooks> hooks) { network_hooks_ = std::move(hooks); });
   if (!result && records_.empty()) unload_hooks();
@@ -91,14 +123,14 @@ void AttachmentTable::unload_hooks() {
   network_hooks_.reset();
   process_hooks_.reset();
   NetworkHooks::unload(directories_.pins);
+  tls_hooks::unload_programs(directories_.pins);
   ProcessHooks::unload(directories_.pins);
   // The loader mounts a file system of its own only below its runtime directory.
   if (directories_.pins.parent_path() == directories_.runtime)
     umount2(directories_.pins.c_str(), MNT_DETACH | UMOUNT_NOFOLLOW);
 }
 
-Result<AttachmentTable::ServiceId> AttachmentTable::add_record(
-    const loader_wire::Attachment& record) {
+Result<ServiceId> AttachmentTable::add_record(const loader_wire::Attachment& record) {
   for (const auto& [service_id, other] : records_) {
     if (other.cgroup_directory() == record.cgroup_directory()) {
       return make_error("cgroup={} is attached as service={} of data_directory={}",
@@ -112,8 +144,7 @@ Result<AttachmentTable::ServiceId> AttachmentTable::add_record(
   do {
     last_service_id_ = last_service_id_ % (kServiceIdLimit - 1) + 1;
   } while (records_.contains(last_service_id_));
-  TOCSIN_RETURN_IF_ERROR(
-      write_file(get_record_path(last_service_id_), record.SerializeAsString(), 0600));
+  TOCSIN_RETURN_IF_ERROR(runtime_records_.save_record(last_service_id_, record));
   records_[last_service_id_] = record;
   return last_service_id_;
 }
@@ -122,19 +153,34 @@ Result<FileDescriptor> AttachmentTable::attach_hooks(ServiceId service_id, int n
   const loader_wire::Attachment& record = records_.at(service_id);
   TOCSIN_RETURN_IF_ERROR(load_hooks());
   TOCSIN_RETURN_IF_ERROR(process_hooks_->attach_service(service_id, record.cgroup_directory()));
-  return network_hooks_->attach_service({.service_id = service_id,
-                                         .cgroup_directory = record.cgroup_directory(),
-                                         .is_enforced = record.service().is_enforced(),
-                                         .capture_bytes = record.service().capture_bytes(),
-                                         .network_namespace = network_namespace});
+  TOCSIN_ASSIGN_OR_RETURN(
+      channel, network_hooks_->attach_service(
+                   {.service_id = service_id,
+                    .cgroup_directory = record.cgroup_directory(),
+                    .is_enforced = record.service().is_enforced(),
+                    .capture_bytes = record.service().capture_bytes(),
+                    .network_namespace = network_namespace,
+                    .activated_ports = list_activated_ports(record),
+                    .on_activation =
+                        std::bind_front(activate_unit, record.unit(), record.cgroup_directory()),
+                    .privileged_ports = {record.service().privileged_ports().begin(),
+                                         record.service().privileged_ports().end()}}));
+  if (const Path directory = get_gate_marker_directory();
+      !directory.empty() && !record.unit().empty()) {
+    std::error_code ignored_error;  // The write reports it.
+    std::filesystem::create_directory(directory, ignored_error);
+    TOCSIN_RETURN_IF_ERROR(write_file(directory / record.unit(), ""));
+  }
+  return channel;
 }
 
 Result<FileDescriptor> AttachmentTable::attach_service(const loader_wire::Attachment& record,
                                                        int network_namespace) {
-  const auto attach = [&](ServiceId service_id) {
-    return set_mode(service_id, record.service().is_enforced()).and_then([&] {
-      return attach_hooks(service_id, network_namespace);
-    });
+  const auto attach = [&](ServiceId service_id) -> Result<FileDescriptor> {
+    records_.at(service_id) = record;
+    TOCSIN_ASSIGN_OR_RETURN(channel, attach_hooks(service_id, network_namespace));
+    TOCSIN_RETURN_IF_ERROR(set_mode(service_id, record.service().is_enforced()));
+    return channel;
   };
   if (const std::optional<ServiceId> service_id = find_service(record.service())) {
     const loader_wire::Attachment& previous = records_.at(*service_id);
@@ -159,7 +205,16 @@ Result<FileDescriptor> AttachmentTable::attach_service(const loader_wire::Attach
 Result<> AttachmentTable::set_mode(ServiceId service_id, bool is_enforced) {
   loader_wire::Attachment& record = records_.at(service_id);
   record.mutable_service()->set_is_enforced(is_enforced);
-  return set_restart_policy(record.unit(), is_enforced);
+  TOCSIN_RETURN_IF_ERROR(runtime_records_.save_record(service_id, record));
+  if (!is_enforced || record.service().is_launched()) return remove_enforcement(service_id);
+  TOCSIN_RETURN_IF_ERROR(persistent_records_.save_record(service_id, record));
+  return write_unit_drop_in(record.unit(), record.cgroup_directory(), get_gate_marker_directory());
+}
+
+Result<> AttachmentTable::remove_enforcement(ServiceId service_id) {
+  TOCSIN_RETURN_IF_ERROR(remove_unit_drop_in(records_.at(service_id).unit()));
+  persistent_records_.remove_record(service_id);
+  return {};
 }
 
 Result<FileDescriptor> AttachmentTable::open_observer_channel(ServiceId service_id) {
@@ -179,15 +234,19 @@ Result<FileDescriptor> AttachmentTable::open_observer_channel(ServiceId service_
 
 void AttachmentTable::detach_service(ServiceId service_id) {
   const loader_wire::Attachment& record = records_.at(service_id);
+  std::error_code ignored_error;
+  if (const Result<> result = remove_enforcement(service_id); !result) {
+    spdlog::error("service={}: {}", record.service().name(), result.error().message);
+  } else if (!get_gate_marker_directory().empty() && !record.unit().empty()) {
+    std::filesystem::remove(get_gate_marker_directory() / record.unit(), ignored_error);
+  }
   stop_observer(get_observer_socket_path(service_id));
   if (network_hooks_) network_hooks_->detach_service(service_id);
+  tls_hooks::remove_service(directories_.pins, service_id);
   if (process_hooks_) process_hooks_->detach_service(service_id, record.cgroup_directory());
-  if (const Result<> result = set_restart_policy(record.unit(), false); !result)
-    spdlog::error("service={}: {}", record.service().name(), result.error().message);
   spdlog::info("detached service={} with cgroup={}", record.service().name(),
                record.cgroup_directory());
-  std::error_code ignored_error;
-  std::filesystem::remove(get_record_path(service_id), ignored_error);
+  runtime_records_.remove_record(service_id);
   records_.erase(service_id);
 }
 

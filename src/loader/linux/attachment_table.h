@@ -1,10 +1,9 @@
 #pragma once
 
-#include <map>
 #include <memory>
 #include <optional>
 
-#include "loader/loader.pb.h"
+#include "loader/linux/record_directory.h"
 #include "network_hooks/linux/network_hooks.h"
 #include "platform/child_process.h"
 #include "process_hooks/linux/process_hooks.h"
@@ -15,6 +14,7 @@ struct LoaderDirectories {
   Path runtime;      // Holds the records of attachments and the observers' sockets.
   Path pins;         // In a bpf file system; one is mounted there if necessary.
   Path cgroup_root;  // Every attached cgroup is below it.
+  Path state;        // Optional. Holds the records of enforced services across a reboot.
 };
 
 // The services that are attached on this machine, and the kernel programs that they share.
@@ -22,17 +22,18 @@ struct LoaderDirectories {
 // Invariants:
 // - A record is written before its service is attached, and removed after it is detached. So the
 //   next loader can finish what a crash has interrupted.
+// - While a unit's drop-in file asserts a gate marker, the state directory has the unit's record.
+//   The marker exists only while the kernel gates the unit.
 // - Destruction changes nothing in the kernel, and the observers keep running.
 class AttachmentTable {
  public:
-  using ServiceId = std::uint32_t;
-  using Records = std::map<ServiceId, loader_wire::Attachment>;
+  AttachmentTable(LoaderDirectories directories, std::shared_ptr<DescriptorStore> store)
+      : directories_(std::move(directories)), store_(std::move(store)) {}
 
-  explicit AttachmentTable(LoaderDirectories directories) : directories_(std::move(directories)) {}
-
-  // Takes over the services of the previous loader.
+  // Takes over the services of the previous loader, and closes the gates of those that were
+  // enforced before a reboot.
   [[nodiscard]] Result<> load_records();
-  [[nodiscard]] const Records& get_records() const { return records_; }
+  [[nodiscard]] const AttachmentRecords& get_records() const { return records_; }
   [[nodiscard]] std::optional<ServiceId> find_service(const loader_wire::Service& service) const;
   [[nodiscard]] const Path& get_cgroup_root() const { return directories_.cgroup_root; }
 
@@ -47,20 +48,27 @@ class AttachmentTable {
   // Starts the observer if none runs.
   [[nodiscard]] Result<FileDescriptor> open_observer_channel(ServiceId service_id);
   void detach_service(ServiceId service_id);
+  [[nodiscard]] ServerRecord read_server(ServiceId service_id) const {
+    return process_hooks_ ? process_hooks_->read_server(service_id) : ServerRecord{};
+  }
 
   // Detaches launched services that have ended, reaps observers, and unloads unused programs.
   void collect_garbage();
 
  private:
-  [[nodiscard]] Path get_record_path(ServiceId service_id) const;
+  [[nodiscard]] Path get_gate_marker_directory() const;
   [[nodiscard]] Path get_observer_socket_path(ServiceId service_id) const;
   [[nodiscard]] Result<ServiceId> add_record(const loader_wire::Attachment& record);
+  [[nodiscard]] Result<> remove_enforcement(ServiceId service_id);
   [[nodiscard]] Result<FileDescriptor> attach_hooks(ServiceId service_id, int network_namespace);
   [[nodiscard]] Result<> mount_pin_directory() const;
   void unload_hooks();
 
   LoaderDirectories directories_;
-  Records records_;
+  std::shared_ptr<DescriptorStore> store_;
+  RecordDirectory runtime_records_{directories_.runtime / "services"};
+  RecordDirectory persistent_records_{directories_.state};
+  AttachmentRecords records_;
   std::unique_ptr<ProcessHooks> process_hooks_;
   std::unique_ptr<NetworkHooks> network_hooks_;
   ServiceId last_service_id_ = 0;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "config/config.h"
+#include "loader/linux/policy_grant.h"
 #include "platform/linux/confinement/namespaces.h"
 #include "platform/linux/process/service_cgroup_name.h"
 
@@ -44,8 +45,9 @@ Result<> check_launched_cgroup(std::uint32_t user_id, const Path& directory) {
 
 }  // namespace
 
-Result<Grants> Grants::parse(const std::vector<std::string>& arguments) {
+Result<Grants> Grants::parse(const std::vector<std::string>& arguments, Path state_directory) {
   Grants grants;
+  grants.state_directory_ = std::move(state_directory);
   for (const std::string& argument : arguments) {
     const std::size_t separator = argument.find("=/");
     if (separator == std::string::npos)
@@ -64,13 +66,34 @@ Result<> Grants::check_user(std::uint32_t user_id) const {
 Result<> Grants::check_service(std::uint32_t user_id, const loader_wire::Service& service) const {
   TOCSIN_RETURN_IF_ERROR(check_user(user_id));
   if (user_id == 0) return {};
-  if (service.is_launched()) return check_launched_cgroup(user_id, service.cgroup_directory());
+  if (service.is_launched() && service.privileged_ports().empty())
+    return check_launched_cgroup(user_id, service.cgroup_directory());
   TOCSIN_ASSIGN_OR_RETURN(path, check_root_ownership(config_paths_.at(user_id)));
   TOCSIN_ASSIGN_OR_RETURN(config, load_config(path));
+  if (!service.privileged_ports().empty()) {
+    const Result<ServiceConfig> listed = get_service_config(config, service.name());
+    if (!listed || !service.is_launched() ||
+        !std::ranges::equal(list_privileged_ports(*listed), service.privileged_ports())) {
+      return make_error(
+          "user_id={} may bind only the ports below 1024 that {} lists for service={}", user_id,
+          path.native(), escape_bytes(service.name()));
+    }
+    return check_launched_cgroup(user_id, service.cgroup_directory());
+  }
   const AttachmentTarget target{service.unit(), service.cgroup_directory()};
   if (std::ranges::count(config.services, target, &ServiceConfig::target) > 0) return {};
-  return make_error("user_id={} may protect only the units and cgroups of {}", user_id,
-                    path.native());
+  const Result<std::set<std::string>> units = list_policy_units(config, state_directory_);
+  if (units && units->contains(target.unit) && target.cgroup.empty()) return {};
+  return make_error(
+      "user_id={} may protect only the units and cgroups of {}, and the policy's units{}", user_id,
+      path.native(), units ? "" : " (" + units.error().message + ")");
+}
+
+void Grants::record_policy_version(std::uint32_t user_id) const {
+  const auto path = config_paths_.find(user_id);
+  if (path == config_paths_.end()) return;
+  if (const Result<Config> config = check_root_ownership(path->second).and_then(load_config))
+    std::ignore = list_policy_units(*config, state_directory_);
 }
 
 }  // namespace tocsin

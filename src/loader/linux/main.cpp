@@ -13,6 +13,7 @@
 #include "config/config.h"
 #include "loader/linux/control_group.h"
 #include "loader/linux/loader_server.h"
+#include "loader/linux/systemd_descriptor_store.h"
 #include "platform/clock.h"
 #include "platform/linux/process/process_control.h"
 #include "platform/local_socket.h"
@@ -27,14 +28,17 @@ struct LoaderOptions {
   std::string socket_path{kDefaultLoaderSocketPath};
   std::string pin_directory;
   std::string cgroup_root;
+  std::string state_directory;
   std::vector<std::string> grants;
   bool is_background = false;
   bool should_detach_all = false;
+  bool should_restore_gates = false;
 };
 
 Result<LoaderDirectories> prepare_directories(const LoaderOptions& options) {
   LoaderDirectories directories{std::filesystem::absolute(options.socket_path).parent_path(),
-                                options.pin_directory, options.cgroup_root};
+                                options.pin_directory, options.cgroup_root,
+                                options.state_directory};
   std::error_code ignored_error;
   std::filesystem::create_directories(directories.runtime, ignored_error);
   struct stat status {};
@@ -77,38 +81,52 @@ Result<> move_to_background(const Path& log_path) {
   return redirect_standard_streams(log.get());
 }
 
-Result<> detach_all_services(AttachmentTable& table) {
-  TOCSIN_RETURN_IF_ERROR(table.load_records());
+void detach_all_services(AttachmentTable& table) {
   while (!table.get_records().empty()) table.detach_service(table.get_records().begin()->first);
   table.collect_garbage();
-  return {};
 }
 
 Result<> run_loader(const LoaderOptions& options) {
   raise_descriptor_limit();
   ignore_write_signals();
   umask(022);
-  TOCSIN_ASSIGN_OR_RETURN(grants, Grants::parse(options.grants));
+  const auto systemd_store = std::make_shared<SystemdDescriptorStore>();
   TOCSIN_ASSIGN_OR_RETURN(directories, prepare_directories(options));
+  TOCSIN_ASSIGN_OR_RETURN(grants,
+                          Grants::parse(options.grants, options.state_directory.empty()
+                                                            ? directories.runtime
+                                                            : Path(options.state_directory)));
   const Path socket_path = std::filesystem::absolute(options.socket_path);
-  TOCSIN_ASSIGN_OR_RETURN(lock, lock_runtime_directory(socket_path, options.is_background));
+  TOCSIN_ASSIGN_OR_RETURN(
+      lock,
+      lock_runtime_directory(socket_path, options.is_background || options.should_restore_gates));
   if (!lock.is_valid()) return {};
-  AttachmentTable table(directories);
-  if (options.should_detach_all) return detach_all_services(table);
+  // The environment of one in the background is that of an agent's unit.
+  AttachmentTable table(
+      directories, options.is_background ? std::make_shared<DescriptorStore>() : systemd_store);
+  if (options.should_detach_all)
+    return table.load_records().map([&] { detach_all_services(table); });
 
   TOCSIN_ASSIGN_OR_RETURN(listener, listen_local_socket(socket_path, 0666));
+  // The socket file stays, and tells the agent that services are attached.
+  if (options.should_restore_gates) return table.load_records();
   if (options.is_background)
     TOCSIN_RETURN_IF_ERROR(move_to_background(directories.runtime / "loader.log"));
   asio::io_context io_context(1);
-  asio::signal_set signals(io_context, SIGINT, SIGTERM);
-  signals.async_wait([&](std::error_code /*error*/, int /*signal_number*/) { io_context.stop(); });
+  asio::signal_set signals(io_context, SIGINT, SIGTERM, SIGUSR1);
+  signals.async_wait([&](std::error_code /*error*/, int signal_number) {
+    // For the package's removal. Unlike --detach-all, a running loader still has the held input.
+    if (signal_number == SIGUSR1) detach_all_services(table);
+    io_context.stop();
+  });
   TOCSIN_RETURN_IF_ERROR(table.load_records());
+  systemd_store->remove_unused_descriptors();
   const LoaderServer server(io_context, std::move(listener), table, grants, options.is_background);
   io_context.run();
   table.collect_garbage();
   if (table.get_records().empty()) unlink(socket_path.c_str());
   spdlog::default_logger()->flush();
-  std::_Exit(0);  // Destroying the table would kill the observers.
+  std::_Exit(0);  // Destroying the table would kill the observers, and empty the store.
 }
 
 }  // namespace
@@ -125,6 +143,8 @@ int main(int argument_count, char** arguments) try {
       "A directory in a bpf file system; default: one that is mounted beside the socket");
   parser.add_option("--cgroup-root", options.cgroup_root,
                     "Serve only the cgroups below this one; default: all");
+  parser.add_option("--state-directory", options.state_directory,
+                    "Keep enforced services there, for --restore-gates after a reboot");
   parser
       .add_option("--grant", options.grants,
                   "Let a user protect the units and cgroups of a root-owned configuration file")
@@ -136,6 +156,11 @@ int main(int argument_count, char** arguments) try {
       .add_flag("--detach-all", options.should_detach_all,
                 "Detach every service and exit; stop the agents and the loader first")
       ->excludes(background);
+  parser
+      .add_flag("--restore-gates", options.should_restore_gates,
+                "Close the gate of each service of --state-directory, and exit")
+      ->needs("--state-directory")
+      ->excludes(background, "--detach-all");
   CLI11_PARSE(parser, argument_count, arguments);
   const tocsin::Result<> result = tocsin::run_loader(options);
   if (!result) fmt::print(stderr, "tocsin-loader: {}\n", result.error().message);

@@ -3,8 +3,11 @@
 #include <algorithm>
 
 #include "alert/alert.h"
+#include "common/template_unit.h"
 #include "loader/linux/control_group.h"
+#include "loader/linux/crash_restart.h"
 #include "loader/linux/systemd_client.h"
+#include "loader/linux/unit_location.h"
 
 namespace tocsin {
 namespace {
@@ -46,13 +49,9 @@ Result<Attachment> resolve_service(const Service& service, UserIdentity client,
   record.set_user_id(client.user_id);
   record.set_group_id(client.group_id);
   record.set_cgroup_directory(service.cgroup_directory());
-  if (!service.unit().empty()) {
-    TOCSIN_ASSIGN_OR_RETURN(systemd, SystemdClient::connect());
-    TOCSIN_ASSIGN_OR_RETURN(unit, systemd.locate_unit(service.unit()));
-    TOCSIN_ASSIGN_OR_RETURN(mount_point, find_cgroup_mount());
-    record.set_unit(unit.name);
-    record.set_cgroup_directory(mount_point / unit.cgroup);
-  }
+  if (!service.unit().empty()) TOCSIN_RETURN_IF_ERROR(locate_attachment(service.unit(), record));
+  if (record.unit().ends_with(".socket"))
+    return make_error("unit={} is a socket; name the service that it starts", record.unit());
   // A closed gate would hold the very messages that open it.
   if (record.unit() == "tocsin.service" || record.unit() == "tocsin-guard.service")
     return make_error("unit={} is Tocsin itself", record.unit());
@@ -64,8 +63,13 @@ Result<Attachment> resolve_service(const Service& service, UserIdentity client,
 Result<Attachment> authorise_service(const Grants& grants, UserIdentity client,
                                      const Service& service, const Attachment* previous,
                                      const Path& cgroup_root) {
-  if (previous == nullptr || previous->service().unit() != service.unit() ||
-      previous->service().cgroup_directory() != service.cgroup_directory()) {
+  const auto encode_granted_fields = [](Service fields) {
+    fields.clear_is_enforced();
+    fields.clear_capture_bytes();
+    return fields.SerializeAsString();
+  };
+  if (previous == nullptr ||
+      encode_granted_fields(previous->service()) != encode_granted_fields(service)) {
     TOCSIN_RETURN_IF_ERROR(grants.check_service(client.user_id, service));
   }
   return resolve_service(service, client, cgroup_root);
@@ -83,13 +87,13 @@ Result<> restart_service(const Attachment& record, bool is_forced) {
   if (!has_cgroup_processes(record.cgroup_directory()))
     return make_error("service={} is not running", record.service().name());
   if (is_forced) TOCSIN_RETURN_IF_ERROR(kill_cgroup(record.cgroup_directory()));
-  if (record.unit().empty()) return {};
+  if (record.unit().empty() || is_template_unit(record.unit())) return {};
   TOCSIN_ASSIGN_OR_RETURN(systemd, SystemdClient::connect());
   return systemd.restart_unit(record.unit());
 }
 
 void detach_other_services(AttachmentTable& table, UserIdentity client, const Request& request) {
-  const AttachmentTable::Records& records = table.get_records();
+  const AttachmentRecords& records = table.get_records();
   for (auto entry = records.begin(); entry != records.end();) {
     const auto& [service_id, record] = *entry++;
     const Service& service = record.service();
@@ -110,11 +114,12 @@ Result<LoaderReply> handle_loader_request(AttachmentTable& table, const Grants& 
                                           UserIdentity client, const Request& request,
                                           int network_namespace) {
   if (request.action() == Request::DETACH_OTHERS) {
+    grants.record_policy_version(client.user_id);
     detach_other_services(table, client, request);
     return make_empty_reply();
   }
   const Service& service = request.service();
-  const std::optional<AttachmentTable::ServiceId> service_id = table.find_service(service);
+  const std::optional<ServiceId> service_id = table.find_service(service);
   const Attachment* const attached = service_id ? &table.get_records().at(*service_id) : nullptr;
   if (attached != nullptr && !is_owner(client, *attached))
     return make_error("service={} belongs to user_id={}", service.name(), attached->user_id());
@@ -125,7 +130,10 @@ Result<LoaderReply> handle_loader_request(AttachmentTable& table, const Grants& 
     TOCSIN_ASSIGN_OR_RETURN(
         record, authorise_service(grants, client, service, attached, table.get_cgroup_root()));
     if (request.action() == Request::CHECK) return check_service(table, record);
-    return table.attach_service(record, network_namespace).map(make_channel_reply);
+    TOCSIN_ASSIGN_OR_RETURN(
+        reply, table.attach_service(record, network_namespace).map(make_channel_reply));
+    reply.response.set_cgroup_directory(record.cgroup_directory());
+    return reply;
   }
 
   if (!service_id) return make_error("service={} is not attached", escape_bytes(service.name()));
@@ -139,6 +147,13 @@ Result<LoaderReply> handle_loader_request(AttachmentTable& table, const Grants& 
           .and_then(
               [&](SystemdClient systemd) { return systemd.reset_start_count(attached->unit()); })
           .map(make_empty_reply);
+    case Request::RESTART_AFTER_CRASH:
+      return restart_after_crash(attached->unit(), table.read_server(*service_id))
+          .map([](bool is_pending) {
+            LoaderReply reply;
+            reply.response.set_is_pending(is_pending);
+            return reply;
+          });
     case Request::RESTART:
     case Request::KILL_AND_RESTART:
       return restart_service(*attached, request.action() == Request::KILL_AND_RESTART)

@@ -4,13 +4,15 @@
 #include "network_hooks/linux/service_lookup.bpf.h"
 
 enum {
+  kSavedClientHelloBytes = 768,
   kMaxPacketRecordCount = 64,  // Enough for BIG TCP's 512 KiB.
   kMaxWindowBytes = 64 << 20,  // TCP discards a segment beyond its window.
 };
 
 struct SavedHead {
   __u32 length;
-  __u32 is_full;
+  __u16 is_full;
+  __u16 is_tls;
   __u8 bytes[2 * kSavedHeadBytes];  // The verifier adds the bounds of an offset and a length.
 };
 
@@ -122,6 +124,8 @@ static __always_inline __u8 draw_sample(const struct Service* service, __u32 ran
   return random_value < service->control->policy.sample_threshold ? kSampledRecord : 0;
 }
 
+// Call it before reading a cursor or writing a record. The cursors' cache line then moves to this
+// CPU once, and no atomic operation waits for the record's stores.
 static __always_inline void count_input(const struct Service* service,
                                         const struct PacketHeader* packet, __u8 record_flags) {
   struct ServiceControl* control = service->control;
@@ -145,8 +149,8 @@ static __always_inline void capture_datagram(const struct Service* service, stru
   const __u32 hash = packet->flow.client_address[3] + packet->flow.client_port * 0x9e3779b1U +
                      (__u32)(service->time_ns >> 36) * 0x85ebca6bU;
   record.flags = draw_sample(service, (hash ^ hash >> 15) * 0xc2b2ae35U);
-  append_payload(service, kMainRing, &record, skb, length);
   if (is_input) count_input(service, packet, record.flags);
+  append_payload(service, kMainRing, &record, skb, length);
 }
 
 // The hooks do not hold the socket's lock, so the two members can be read between their updates.
@@ -167,14 +171,32 @@ static __always_inline void anchor_connection(const struct Service* service,
   __sync_fetch_and_add(&service->control->counters.connection_count, 1);
 }
 
-// Stops at the first message that does not fit.
+static __always_inline int starts_tls_handshake(const struct CaptureRecord* record,
+                                                struct __sk_buff* skb) {
+  __u8 bytes[2] = {};
+  bpf_skb_load_bytes(skb, record->data_position, bytes, sizeof bytes);
+  return bytes[0] == 22 && bytes[1] == 3;
+}
+
+// Stops at the first message that does not fit. Of a TLS connection it saves what decryption needs:
+// the start of the ClientHello, and that of the first reply.
 static __always_inline void save_head(struct bpf_sock* socket, const struct CaptureRecord* record,
                                       struct __sk_buff* skb, __u64 length) {
-  const int is_first = record->sequence == record->initial_sequence && length < kSavedHeadBytes;
+  const int is_start = record->sequence == record->initial_sequence;
+  const int is_tls = record->kind == kInputRecord && starts_tls_handshake(record, skb);
+  const int is_first = is_start && (is_tls || length < kSavedHeadBytes);
   struct SavedHead* head =
       bpf_sk_storage_get(&network_heads, socket, 0, is_first ? BPF_SK_STORAGE_GET_F_CREATE : 0);
   if (!head || head->is_full) return;
   const __u64 offset = head->length;
+  head->is_tls |= is_tls;
+  if (head->is_tls) {
+    const __s64 free_bytes =
+        (record->kind == kInputRecord ? kSavedClientHelloBytes : kSavedHeadBytes) - offset -
+        sizeof(struct SavedMessage);
+    if (free_bytes <= 0) return;
+    if (length > free_bytes) length = free_bytes;
+  }
   const __u64 end_offset = offset + sizeof(struct SavedMessage) + length;
   head->is_full = 1;
   if (end_offset > kSavedHeadBytes) return;
@@ -185,7 +207,7 @@ static __always_inline void save_head(struct bpf_sock* socket, const struct Capt
                          bound_length(length, kSavedHeadBytes)))
     return;
   head->length = (end_offset + 7) & ~7;
-  head->is_full = 0;
+  head->is_full = head->is_tls && record->kind == kReplyRecord;
 }
 
 static __always_inline void restore_head(const struct Service* service, struct __sk_buff* skb,
@@ -230,6 +252,7 @@ static __always_inline void capture_segment(const struct Service* service, struc
     if (!packet->payload_length || new_bytes <= 0 || new_bytes > kMaxWindowBytes) return;
     record.initial_sequence = state->initial_sequence;
     record.flags = state->record_flags;
+    count_input(service, packet, record.flags);
     restore_head(service, skb, socket, state, record);
     const __u64 received_bytes = connection->bytes_received;
     if (received_bytes < kSavedHeadBytes) save_head(socket, &record, skb, packet->payload_length);
@@ -246,9 +269,9 @@ static __always_inline void capture_segment(const struct Service* service, struc
     if (!packet->payload_length) return;
     record.initial_sequence = record.sequence;
     record.flags = kUnanchoredRecord | draw_sample(service, bpf_get_prandom_u32());
+    count_input(service, packet, record.flags);
   }
   append_payload(service, ring_index, &record, skb, packet->payload_length);
-  count_input(service, packet, record.flags);
 }
 
 static __always_inline void capture_reply(const struct Service* service, struct __sk_buff* skb,
@@ -275,7 +298,8 @@ static __always_inline void capture_reply(const struct Service* service, struct 
                       ? packet->payload_length
                       : kReplyPrefixBytes - reply_offset;
   const __u64 received_bytes = connection->bytes_received;
-  if (received_bytes < kSavedHeadBytes) save_head(socket, &record, skb, record.length);
+  if (received_bytes < kSavedHeadBytes || connection->bytes_acked == 0)
+    save_head(socket, &record, skb, record.length);
   const int is_head =
       received_bytes <= kSessionHeadBytes && connection->bytes_acked <= kSessionHeadBytes;
   append_record(service, select_ring(service, is_head ? kHeadRing : kMainRing), &record, skb, 0);

@@ -18,7 +18,6 @@
 #include <memory>
 
 #include "network_hooks/linux/netlink_socket.h"
-#include "platform/random.h"
 
 namespace tocsin {
 namespace {
@@ -77,7 +76,7 @@ struct TableWriter {
     nftnl_table_set_str(table.get(), NFTNL_TABLE_NAME, table_name.c_str());
     nftnl_table_set_u32(table.get(), NFTNL_TABLE_FLAGS, NFT_TABLE_F_OWNER);
     MessageBuffer buffer{};
-    nlmsghdr* message = start_message(buffer, NFT_MSG_NEWTABLE, family, NLM_F_CREATE | NLM_F_EXCL);
+    nlmsghdr* message = start_message(buffer, NFT_MSG_NEWTABLE, family, NLM_F_CREATE);
     nftnl_table_nlmsg_build_payload(message, table.get());
     batch += get_message_bytes(*message);
   }
@@ -104,8 +103,9 @@ struct TableWriter {
     append_rule_message(NFT_MSG_NEWRULE, NLM_F_CREATE | NLM_F_APPEND, chain_name, expressions);
   }
 
-  // The chains that they lead to start empty, and so accept the packet.
-  void add_branches(std::uint32_t chain_number, const MatchPrograms& programs) const {
+  // Replaces the chain's rules. A new chain that they lead to is empty, and so accepts the packet.
+  void set_branches(std::uint32_t chain_number, const MatchPrograms& programs) const {
+    flush_chain(get_chain_name(chain_number));
     for (auto bit = std::bit_width(chain_number); bit < kServiceIdBitCount; ++bit) {
       const std::uint32_t child = chain_number + (1U << bit);
       add_chain(get_chain_name(child));
@@ -138,14 +138,14 @@ struct TableWriter {
 
 }  // namespace
 
-FirewallTable::FirewallTable(FileDescriptor socket, const MatchPrograms& programs)
+FirewallTable::FirewallTable(StoredDescriptor socket, const MatchPrograms& programs)
     : socket_(std::move(socket)),
       programs_(programs),
-      name_(fmt::format("tocsin_{:08x}", static_cast<std::uint32_t>(generate_random_uint64()))),
+      name_(fmt::format("tocsin_{:08x}", get_socket_cookie(socket_->get()))),
       chains_{{0, std::nullopt}} {}
 
-Result<FirewallTable> FirewallTable::create(const MatchPrograms& programs) {
-  TOCSIN_ASSIGN_OR_RETURN(socket, open_netlink_socket(NETLINK_NETFILTER));
+Result<FirewallTable> FirewallTable::create(StoredDescriptor socket,
+                                            const MatchPrograms& programs) {
   FirewallTable table(std::move(socket), programs);
   Bytes batch;
   for (const int family : kFamilies) {
@@ -153,11 +153,13 @@ Result<FirewallTable> FirewallTable::create(const MatchPrograms& programs) {
     writer.add_table();
     writer.add_chain(kInputChain);
     writer.add_chain(get_chain_name(0));
+    writer.flush_chain(kInputChain);
     writer.add_rule(kInputChain, {make_program_match(programs.held_input), make_goto(0)});
-    writer.add_branches(0, programs);
+    writer.set_branches(0, programs);
     if (family != NFPROTO_IPV6) continue;
     // IPv6 fragments pass the input hook one by one, unless a rule such as this one exists.
     writer.add_chain(kReassemblyChain);
+    writer.flush_chain(kReassemblyChain);
     writer.add_rule(kReassemblyChain, {make_extension("match", "socket", 1, xt_socket_mtinfo1{})});
   }
   TOCSIN_RETURN_IF_ERROR(table.commit_batch(batch));
@@ -175,11 +177,8 @@ Result<> FirewallTable::set_queue(std::uint32_t service_id, std::uint16_t queue_
   Bytes batch;
   for (const int family : kFamilies) {
     const TableWriter writer{batch, name_, family};
-    for (const std::uint32_t number : new_chains) writer.add_branches(number, programs_);
-    if (has_other_queue) {
-      writer.flush_chain(get_chain_name(service_id));
-      writer.add_branches(service_id, programs_);
-    }
+    for (const std::uint32_t number : new_chains) writer.set_branches(number, programs_);
+    if (has_other_queue) writer.set_branches(service_id, programs_);
     writer.add_rule(get_chain_name(service_id),
                     {make_extension("target", "NFQUEUE", 3, xt_NFQ_info_v3{queue_number, 1, 0})});
   }
@@ -194,7 +193,7 @@ Result<> FirewallTable::commit_batch(const Bytes& batch) const {
   Bytes messages(get_message_bytes(*nftnl_batch_begin(get_bytes(buffer), 0)));
   messages += batch;
   messages += get_message_bytes(*nftnl_batch_end(get_bytes(buffer), 0));
-  errno = exchange_netlink_messages(socket_.get(), messages);
+  errno = exchange_netlink_messages(socket_->get(), messages);
   if (errno == 0) return {};
   return make_system_error(
       "cannot write the firewall table {}; it needs nftables (CONFIG_NF_TABLES, CONFIG_NFT_COMPAT) "

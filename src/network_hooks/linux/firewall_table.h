@@ -7,8 +7,8 @@
 
 #include "common/bytes.h"
 #include "common/result.h"
+#include "network_hooks/linux/descriptor_store.h"
 #include "network_hooks/linux/hook_maps.h"
-#include "platform/file_descriptor.h"
 
 namespace tocsin {
 
@@ -29,18 +29,21 @@ struct MatchPrograms {
 // process can change them, and the kernel removes them when the socket closes.
 class FirewallTable {
  public:
-  // In the calling thread's network namespace.
-  [[nodiscard]] static Result<FirewallTable> create(const MatchPrograms& programs);
+  // The socket may have the tables of an earlier process. Their rules are then replaced as the
+  // services get their queues, because deleting a base chain would discard all queued packets.
+  // With ascending service IDs, no service is without its rule meanwhile.
+  [[nodiscard]] static Result<FirewallTable> create(StoredDescriptor socket,
+                                                    const MatchPrograms& programs);
 
   // The rule stays after the service has gone, when no packet reaches it. Deleting a rule would
   // make the next change wait for an RCU grace period.
   [[nodiscard]] Result<> set_queue(std::uint32_t service_id, std::uint16_t queue_number);
 
  private:
-  FirewallTable(FileDescriptor socket, const MatchPrograms& programs);
+  FirewallTable(StoredDescriptor socket, const MatchPrograms& programs);
   [[nodiscard]] Result<> commit_batch(const Bytes& batch) const;
 
-  FileDescriptor socket_;
+  StoredDescriptor socket_;
   MatchPrograms programs_;
   std::string name_;
   // The chains that have their branches, with the number of their queue.

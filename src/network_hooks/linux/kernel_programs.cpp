@@ -6,8 +6,10 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <atomic>
 #include <bit>
 
+#include "network_hooks/linux/pin_layout.h"
 #include "network_hooks/network_hooks.skel.h"
 #include "platform/random.h"
 #include "process_hooks/linux/kernel_abi.h"
@@ -17,10 +19,7 @@ namespace {
 
 namespace filesystem = std::filesystem;
 
-constexpr const char* kLinkDirectory = "network_links";
-constexpr const char* kMemoryDirectory = "network_services";
 constexpr std::string_view kOwnMapPrefix = "network_";
-constexpr std::size_t kPortCount = 1 << 16;
 constexpr std::size_t kMaxCaptureBytes = std::size_t{64} << 20;
 
 std::uint32_t generate_nonzero_value() {
@@ -61,12 +60,25 @@ Result<FileDescriptor> create_service_memory(std::uint32_t main_block_count, boo
   return map;
 }
 
+Result<ServiceMaps> make_service_maps(const AttachmentRecord& record, FileDescriptor memory) {
+  TOCSIN_ASSIGN_OR_RETURN(block, map_memory(memory.get(), sizeof(CaptureBlock)));
+  return ServiceMaps{record, std::move(memory),
+                     std::reinterpret_pointer_cast<ServiceControl>(block)};
+}
+
 }  // namespace
 
 Result<KernelPrograms::Skeleton> KernelPrograms::open_skeleton(const Path& pin_directory) {
   const bpf_object_open_opts options{.sz = sizeof(options), .pin_root_path = pin_directory.c_str()};
   network_hooks_bpf* skeleton = network_hooks_bpf__open_opts(&options);
   if (skeleton == nullptr) return make_system_error("cannot open the network hooks");
+  bpf_map* map = nullptr;
+  bpf_object__for_each_map(map, skeleton->obj) {
+    const char* path = bpf_map__pin_path(map);
+    if (path != nullptr && Path(path).filename().native().starts_with(kOwnMapPrefix))
+      bpf_map__set_pin_path(map,
+                            (get_layout_directory(pin_directory) / Path(path).filename()).c_str());
+  }
   return Skeleton(skeleton, &network_hooks_bpf__destroy);
 }
 
@@ -74,7 +86,7 @@ Result<std::unique_ptr<KernelPrograms>> KernelPrograms::load(const Path& pin_dir
                                                              const Path& cgroup_root) {
   std::error_code error;
   for (const char* name : {kLinkDirectory, kMemoryDirectory})
-    filesystem::create_directories(pin_directory / name, error);
+    filesystem::create_directories(get_layout_directory(pin_directory) / name, error);
   TOCSIN_ASSIGN_OR_RETURN(skeleton, open_skeleton(pin_directory));
   if (network_hooks_bpf__load(skeleton.get()) != 0) {
     return make_system_error(
@@ -83,14 +95,15 @@ Result<std::unique_ptr<KernelPrograms>> KernelPrograms::load(const Path& pin_dir
         "without lockdown=confidentiality",
         pin_directory.string());
   }
-  TOCSIN_ASSIGN_OR_RETURN(port_flags,
-                          map_memory(bpf_map__fd(skeleton->maps.network_ports), kPortCount));
+  TOCSIN_ASSIGN_OR_RETURN(
+      port_owners, map_memory(bpf_map__fd(skeleton->maps.network_ports), sizeof(PortOwners)));
   auto programs = std::make_unique<KernelPrograms>();
   programs->pin_directory_ = pin_directory;
   programs->cgroup_root_ = cgroup_root;
   programs->skeleton_ = std::move(skeleton);
-  programs->port_flags_ = std::move(port_flags);
+  programs->port_owners_ = std::reinterpret_pointer_cast<PortOwners>(port_owners);
   TOCSIN_RETURN_IF_ERROR(programs->attach_programs());
+  retire_other_layouts(pin_directory, 0);
   return programs;
 }
 
@@ -99,9 +112,11 @@ Result<> KernelPrograms::attach_programs() {
   const FileDescriptor cgroup(open(cgroup_root_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!cgroup.is_valid()) return make_system_error("cannot open cgroup={}", cgroup_root_.string());
   const auto& programs = skeleton_->progs;
-  for (const bpf_program* program : {programs.register_ipv4_socket, programs.register_ipv6_socket,
-                                     programs.capture_output, programs.filter_input}) {
-    const Path path = pin_directory_ / kLinkDirectory / bpf_program__name(program);
+  for (const bpf_program* program :
+       {programs.permit_ipv4_bind, programs.permit_ipv6_bind, programs.register_ipv4_socket,
+        programs.register_ipv6_socket, programs.capture_output, programs.filter_input}) {
+    const Path path =
+        get_layout_directory(pin_directory_) / kLinkDirectory / bpf_program__name(program);
     FileDescriptor link(bpf_obj_get(path.c_str()));
     if (get_link_cgroup_id(link) != read_file_metadata(cgroup_root_).inode ||
         bpf_link_update(link.get(), bpf_program__fd(program), nullptr) != 0) {
@@ -112,25 +127,13 @@ Result<> KernelPrograms::attach_programs() {
       if (!link.is_valid() || bpf_obj_pin(link.get(), path.c_str()) != 0) {
         return make_system_error(
             "cannot attach hook={} to cgroup={}; it needs cgroup v2, and no exclusive program "
-            "there "
-            "or above",
+            "there or above",
             bpf_program__section_name(program), cgroup_root_.string());
       }
     }
     links_.push_back(std::move(link));
   }
   return {};
-}
-
-void KernelPrograms::unload(const Path& pin_directory) {
-  std::error_code error;
-  // Unpinning alone would detach them later, and not while another process has them open.
-  for (const auto& entry : filesystem::directory_iterator(pin_directory / kLinkDirectory, error))
-    bpf_link_detach(FileDescriptor(bpf_obj_get(entry.path().c_str())).get());
-  for (const auto& entry : filesystem::directory_iterator(pin_directory, error)) {
-    if (entry.path().filename().native().starts_with(kOwnMapPrefix))
-      filesystem::remove_all(entry.path(), error);
-  }
 }
 
 Result<ServiceMaps> KernelPrograms::add_service(const NetworkAttachment& attachment) const {
@@ -143,13 +146,22 @@ Result<ServiceMaps> KernelPrograms::add_service(const NetworkAttachment& attachm
     return make_error("capture_bytes={} is not a power of two from {} to {}", capture_bytes,
                       int{kBlockDataBytes}, kMaxCaptureBytes);
   }
+  if (attachment.privileged_ports.size() > kMaxPrivilegedPortCount) {
+    return make_error("privileged_port_count={} exceeds {}", attachment.privileged_ports.size(),
+                      int{kMaxPrivilegedPortCount});
+  }
   const int records = bpf_map__fd(skeleton_->maps.network_attachments);
-  const Path path = pin_directory_ / kMemoryDirectory / std::to_string(service_id);
+  const Path path = get_memory_path(service_id);
   AttachmentRecord record{};
   bpf_map_lookup_elem(records, &service_id, &record);
+  const auto save_record = [&] {
+    std::ranges::fill(record.privileged_ports, 0);
+    std::ranges::copy(attachment.privileged_ports, record.privileged_ports);
+    return bpf_map_update_elem(records, &service_id, &record, BPF_ANY) == 0;
+  };
   if (FileDescriptor memory(bpf_obj_get(path.c_str()));
-      memory.is_valid() && record.attachment_id != 0)
-    return ServiceMaps{record, std::move(memory)};
+      memory.is_valid() && record.attachment_id != 0 && save_record())
+    return make_service_maps(record, std::move(memory));
 
   record = {generate_nonzero_value() << kServiceIdBitCount | service_id,
             static_cast<std::uint32_t>(capture_bytes / kBlockDataBytes), generate_nonzero_value(),
@@ -162,9 +174,9 @@ Result<ServiceMaps> KernelPrograms::add_service(const NetworkAttachment& attachm
   if (bpf_obj_pin(descriptor, path.c_str()) != 0 ||
       bpf_map_update_elem(bpf_map__fd(skeleton_->maps.network_memory), &service_id, &descriptor,
                           BPF_ANY) != 0 ||
-      bpf_map_update_elem(records, &service_id, &record, BPF_ANY) != 0)
+      !save_record())
     return make_system_error("cannot add service_id={} to the network hooks", service_id);
-  return ServiceMaps{record, std::move(memory)};
+  return make_service_maps(record, std::move(memory));
 }
 
 void KernelPrograms::remove_service(std::uint32_t service_id) const {
@@ -173,7 +185,17 @@ void KernelPrograms::remove_service(std::uint32_t service_id) const {
                       BPF_ANY);
   bpf_map_delete_elem(bpf_map__fd(skeleton_->maps.network_memory), &service_id);
   std::error_code error;
-  filesystem::remove(pin_directory_ / kMemoryDirectory / std::to_string(service_id), error);
+  filesystem::remove(get_memory_path(service_id), error);
+  remove_reservations(service_id, {});
+  finish_takeover(service_id);
+}
+
+void KernelPrograms::finish_takeover(std::uint32_t service_id) const {
+  retire_other_layouts(pin_directory_, service_id);
+}
+
+Path KernelPrograms::get_memory_path(std::uint32_t service_id) const {
+  return get_layout_directory(pin_directory_) / kMemoryDirectory / std::to_string(service_id);
 }
 
 bool KernelPrograms::is_attached(std::uint32_t attachment_id) const {
@@ -183,12 +205,60 @@ bool KernelPrograms::is_attached(std::uint32_t attachment_id) const {
   return attachment_id != 0 && record.attachment_id == attachment_id;
 }
 
-void KernelPrograms::add_selector(const SelectorKey& key, std::uint32_t attachment_id) const {
+std::uint32_t KernelPrograms::select_service(SelectorKey key) const {
   const int selectors = bpf_map__fd(skeleton_->maps.network_selectors);
-  std::uint32_t previous_id = 0;
-  bpf_map_lookup_elem(selectors, &key, &previous_id);
-  if (!is_attached(previous_id)) bpf_map_update_elem(selectors, &key, &attachment_id, BPF_ANY);
-  port_flags_.get()[key.port] = 1;
+  std::uint32_t attachment_id = 0;
+  if (bpf_map_lookup_elem(selectors, &key, &attachment_id) == 0) return attachment_id;
+  std::ranges::fill(key.address, 0);
+  bpf_map_lookup_elem(selectors, &key, &attachment_id);
+  return attachment_id;
+}
+
+bool KernelPrograms::add_pending_selector(const SelectorKey& key,
+                                          std::uint32_t attachment_id) const {
+  const int selectors = bpf_map__fd(skeleton_->maps.network_selectors);
+  std::uint32_t value = 0;
+  bpf_map_lookup_elem(selectors, &key, &value);
+  __u16 no_owner = 0;  // The bind hook ignores such a port.
+  std::atomic_ref(port_owners_->service_ids[key.port])
+      .compare_exchange_strong(no_owner, attachment_id % kServiceIdLimit);
+  if (is_attached(std::exchange(value, kPendingSelector))) return false;
+  return bpf_map_update_elem(selectors, &key, &value, BPF_ANY) == 0;
+}
+
+void KernelPrograms::settle_selector(const SelectorKey& key, std::uint32_t attachment_id) const {
+  const SelectorUpdate update{key, attachment_id};
+  bpf_test_run_opts options{
+      .sz = sizeof(options), .ctx_in = &update, .ctx_size_in = sizeof(update)};
+  bpf_prog_test_run_opts(bpf_program__fd(skeleton_->progs.settle_selector), &options);
+}
+
+Result<> KernelPrograms::set_reservations(std::uint32_t attachment_id,
+                                          std::span<const SelectorKey> keys) const {
+  const int reservations = bpf_map__fd(skeleton_->maps.network_reserved);
+  for (const SelectorKey& key : keys) {
+    if (bpf_map_update_elem(reservations, &key, &attachment_id, BPF_ANY) != 0)
+      return make_system_error("cannot reserve port={} for a socket unit", key.port);
+    if (add_pending_selector(key, attachment_id)) settle_selector(key, attachment_id);
+  }
+  remove_reservations(attachment_id % kServiceIdLimit, keys);
+  return {};
+}
+
+void KernelPrograms::remove_reservations(std::uint32_t service_id,
+                                         std::span<const SelectorKey> kept_keys) const {
+  const int reservations = bpf_map__fd(skeleton_->maps.network_reserved);
+  std::vector<SelectorKey> keys;
+  for (SelectorKey key{};
+       bpf_map_get_next_key(reservations, keys.empty() ? nullptr : &keys.back(), &key) == 0;)
+    keys.push_back(key);
+  for (const SelectorKey& key : keys) {
+    std::uint32_t attachment_id = 0;
+    bpf_map_lookup_elem(reservations, &key, &attachment_id);
+    if (attachment_id % kServiceIdLimit == service_id &&
+        std::ranges::find(kept_keys, key) == kept_keys.end())
+      bpf_map_delete_elem(reservations, &key);
+  }
 }
 
 void KernelPrograms::claim_socket(int socket, std::uint32_t attachment_id) const {

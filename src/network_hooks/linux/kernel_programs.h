@@ -1,6 +1,8 @@
 #pragma once
 
+#include <cstring>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "network_hooks/linux/firewall_table.h"
@@ -8,11 +10,16 @@
 
 struct network_hooks_bpf;
 
+inline bool operator==(const SelectorKey& left, const SelectorKey& right) {
+  return std::memcmp(&left, &right, sizeof(left)) == 0;
+}
+
 namespace tocsin {
 
 struct ServiceMaps {
   AttachmentRecord record;
   FileDescriptor memory;
+  std::shared_ptr<ServiceControl> control;  // The guard can write it too.
 };
 
 // The programs of network_hooks.bpf.c and their maps. Every method is one or a few system calls,
@@ -21,14 +28,23 @@ class KernelPrograms {
  public:
   [[nodiscard]] static Result<std::unique_ptr<KernelPrograms>> load(const Path& pin_directory,
                                                                     const Path& cgroup_root);
-  static void unload(const Path& pin_directory);
 
   // Returns the existing maps of an attached service.
   [[nodiscard]] Result<ServiceMaps> add_service(const NetworkAttachment& attachment) const;
   void remove_service(std::uint32_t service_id) const;
+  // Detaches the service from the hooks of other layouts. Call it once its sockets are registered.
+  void finish_takeover(std::uint32_t service_id) const;
 
-  // Leaves the selector of another attached service in place.
-  void add_selector(const SelectorKey& key, std::uint32_t attachment_id) const;
+  // As the kernel's function of that name.
+  [[nodiscard]] std::uint32_t select_service(SelectorKey key) const;
+  // Returns false if an attached service has the selector. Otherwise call settle_selector, which
+  // does nothing if a socket has been bound to the address meanwhile.
+  [[nodiscard]] bool add_pending_selector(const SelectorKey& key,
+                                          std::uint32_t attachment_id) const;
+  void settle_selector(const SelectorKey& key, std::uint32_t attachment_id) const;
+  // See NetworkAttachment::activated_ports.
+  [[nodiscard]] Result<> set_reservations(std::uint32_t attachment_id,
+                                          std::span<const SelectorKey> keys) const;
   // Makes a socket of another cgroup a server socket of the service, unless a service has it.
   void claim_socket(int socket, std::uint32_t attachment_id) const;
   // Returns 0 unless the cgroup is a service's own.
@@ -39,6 +55,7 @@ class KernelPrograms {
   [[nodiscard]] MatchPrograms get_match_programs() const;
   [[nodiscard]] int get_query_program() const;
   [[nodiscard]] int get_sample_map() const;
+  [[nodiscard]] const Path& get_pin_directory() const { return pin_directory_; }
 
  private:
   using Skeleton = std::shared_ptr<network_hooks_bpf>;
@@ -46,11 +63,13 @@ class KernelPrograms {
   [[nodiscard]] static Result<Skeleton> open_skeleton(const Path& pin_directory);
   [[nodiscard]] Result<> attach_programs();
   [[nodiscard]] bool is_attached(std::uint32_t attachment_id) const;
+  [[nodiscard]] Path get_memory_path(std::uint32_t service_id) const;
+  void remove_reservations(std::uint32_t service_id, std::span<const SelectorKey> kept_keys) const;
 
   Path pin_directory_;
   Path cgroup_root_;
   Skeleton skeleton_;
-  std::shared_ptr<std::uint8_t> port_flags_;
+  std::shared_ptr<PortOwners> port_owners_;
   std::vector<FileDescriptor> links_;
 };
 

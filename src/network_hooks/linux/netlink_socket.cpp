@@ -13,6 +13,13 @@ Result<FileDescriptor> open_netlink_socket(int protocol) {
   return descriptor;
 }
 
+std::uint64_t get_socket_cookie(int socket) {
+  std::uint64_t cookie = 0;
+  socklen_t length = sizeof(cookie);
+  getsockopt(socket, SOL_SOCKET, SO_COOKIE, &cookie, &length);
+  return cookie;
+}
+
 int exchange_netlink_messages(int socket, ByteView messages,
                               const std::function<void(const nlmsghdr&)>& visitor) {
   if (send(socket, messages.data(), messages.size(), 0) < 0) return errno;

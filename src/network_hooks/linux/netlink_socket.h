@@ -13,6 +13,9 @@ namespace tocsin {
 // The socket belongs to the calling thread's network namespace.
 [[nodiscard]] Result<FileDescriptor> open_netlink_socket(int protocol);
 
+// No other socket has had this number since the boot.
+[[nodiscard]] std::uint64_t get_socket_cookie(int socket);
+
 // Sends the messages, and passes each reply to the visitor. The kernel has queued all replies, or
 // the first part of a dump, when the send returns, so this never waits. Returns the first error
 // number, or 0.

@@ -2,21 +2,56 @@
 // - match_held_input, in the firewall, sends input that must wait to its service's queue.
 // - filter_input, at the socket, drops such input unless the guard has accepted it, and captures
 //   the rest. It depends on no process and on no firewall rule.
+#include "network_hooks/linux/bind_permission.bpf.h"
 #include "network_hooks/linux/capture.bpf.h"
+#include "network_hooks/linux/selector_updates.bpf.h"
+#include "network_hooks/linux/waiting_input.bpf.h"
 
 enum { kDropPacket, kPassPacket };
-enum { kLoopbackIndex = 1, kFirstEphemeralPort = 32768 };
-enum Admission { kServe, kScreen, kHold };
+enum { kLoopbackIndex = 1, kMaxHookTickCount = 4 };
+enum Admission { kServe, kBypass, kScreen, kHold };
+
+// The two hooks meet a packet on the same CPU. The policy or the time can change between them, and
+// filter_input would then drop a packet that the firewall did not queue. So it follows the
+// firewall's decision, which also saves it reading the clock.
+struct PassedPacket {
+  __u64 tick_count;
+  __u64 time_ns;
+  __u32 remaining_count;  // The socket may get merged datagrams one by one.
+  __u32 attachment_id;
+  struct FlowKey flow;
+};
+
+DEFINE_PINNED_MAP(network_passed, BPF_MAP_TYPE_PERCPU_ARRAY, __u32, struct PassedPacket, 1);
 
 static __always_inline long read_packet_bytes(const void* skb, __u32 offset, void* destination,
                                               __u32 length) {
   return bpf_skb_load_bytes(skb, offset, destination, length);
 }
 
-GLOBAL_FUNCTION int parse_packet(struct __sk_buff* skb, int is_input, struct PacketHeader* packet) {
+static __always_inline long read_buffered_words(const void* buffer, __u32 offset, void* destination,
+                                                __u32 length) {
+  for (__u32 word = 0; word < length / 4; ++word)
+    ((__u32*)destination)[word] = ((const __u32*)buffer)[offset / 4 + word];
+  return 0;
+}
+
+GLOBAL_FUNCTION int parse_any_packet(struct __sk_buff* skb, int is_input,
+                                     struct PacketHeader* packet) {
   if (!packet) return 0;
   return is_input ? parse_packet_header(read_packet_bytes, skb, skb->len, 1, packet)
                   : parse_packet_header(read_packet_bytes, skb, skb->len, 0, packet);
+}
+
+// IPv4 without options needs one read.
+static __always_inline int parse_packet(struct __sk_buff* skb, int is_input,
+                                        struct PacketHeader* packet) {
+  enum { kPlainIpv4Byte = 0x45 };
+  union HeaderBuffer buffer;
+  if (bpf_skb_load_bytes(skb, 0, &buffer, sizeof buffer) || buffer.bytes[0] != kPlainIpv4Byte)
+    return parse_any_packet(skb, is_input, packet);
+  buffer.words[0] = kPlainIpv4Byte;  // So that the compiler knows all offsets.
+  return parse_packet_header(read_buffered_words, &buffer, skb->len, is_input, packet);
 }
 
 GLOBAL_FUNCTION int contains_client(const struct NetworkList* list, const struct FlowKey* flow) {
@@ -53,6 +88,11 @@ static __always_inline int is_connection_request(const struct PacketHeader* pack
   return (packet->tcp_flags & (kTcpSyn | kTcpAck)) == kTcpSyn;
 }
 
+GLOBAL_FUNCTION int is_bypassed(const struct BypassTable* table, const struct PacketHeader* packet,
+                                __u64 time_ns) {
+  return table && packet && may_bypass_guard(table, packet, time_ns);
+}
+
 // A closed gate also holds new connections, which the service would otherwise accept, and close as
 // idle or at a restart while their input waits.
 // Corresponds to Gate::admit_client. Applies only if is_enforced.
@@ -69,13 +109,36 @@ static __always_inline enum Admission admit_packet(const struct Service* service
   const int is_cut_off = service->time_ns >= policy->open_deadline_ns &&
                          !contains_client(&policy->exempt_networks, &packet->flow);
   if (is_cut_off && !(policy->screens_without_lease && can_screen)) return kHold;
-  return (is_cut_off || policy->has_filters) && can_screen && has_input(packet) ? kScreen : kServe;
+  if (!(is_cut_off || policy->has_filters) || !can_screen || !has_input(packet)) return kServe;
+  if (is_cut_off || !is_bypassed(&service->control->bypass, packet, service->time_ns))
+    return kScreen;
+  return (packet->tcp_flags & kTcpReset) && find_waiting_input_end(service, packet) ? kScreen
+                                                                                    : kBypass;
+}
+
+static __always_inline struct PassedPacket* get_passed_packet(void) {
+  const __u32 index = 0;
+  return bpf_map_lookup_elem(&network_passed, &index);
+}
+
+// Sets service->time_ns. Returns whether the firewall has just passed the packet.
+static __always_inline int follow_firewall(struct Service* service,
+                                           const struct PacketHeader* packet) {
+  struct PassedPacket* passed = get_passed_packet();
+  service->time_ns = 0;
+  if (!passed) return 0;
+  __u32 difference = passed->attachment_id ^ service->attachment->attachment_id;
+  for (int word = 0; word < sizeof(struct FlowKey) / 4; ++word)
+    difference |= ((const __u32*)&passed->flow)[word] ^ ((const __u32*)&packet->flow)[word];
+  const int has_passed = !difference && passed->remaining_count &&
+                         bpf_jiffies64() - passed->tick_count <= kMaxHookTickCount;
+  service->time_ns = has_passed ? passed->time_ns : bpf_ktime_get_boot_ns();
+  passed->remaining_count -= has_passed;
+  return has_passed;
 }
 
 // Without a listener, TCP would refuse the connection.
-static __always_inline int must_await_restart(const struct Service* service,
-                                              const struct PacketHeader* packet) {
-  if (!is_connection_request(packet)) return 0;
+static __always_inline int must_await_restart(const struct Service* service) {
   const struct ServiceFault* fault = bpf_map_lookup_elem(&service_faults, &service->id);
   if (!fault) return 0;
   const __u64 crash_time_ns = fault->crash_time_ns;
@@ -96,25 +159,67 @@ static __always_inline void save_packet_tail(const struct Service* service, stru
   if (bpf_skb_load_bytes(skb, kQueueCopyBytes, tail->bytes, bound_length(length, 64))) return;
   tail->end_sequence = packet->sequence + packet->payload_length;
   tail->length = length;
-  tail->flow = packet->flow;
+  tail->client_port = packet->flow.client_port;
   asm volatile("" ::: "memory");
   tail->commit_number = number + 1;
 }
 
-static __always_inline __u32 select_packet_service(struct __sk_buff* skb,
-                                                   struct PacketHeader* packet) {
-  if (!parse_packet(skb, 1, packet) || !may_have_selector(packet->flow.service_port)) return 0;
+static __noinline __u32 select_packet_service(struct __sk_buff* skb,
+                                              const struct PacketHeader* packet) {
   return select_service(make_packet_key(get_device_namespace(skb), packet));
+}
+
+// Returns whether the packet is a datagram that would overtake held ones.
+static __always_inline int reserve_release_order(const struct Service* service,
+                                                 const struct __sk_buff* skb,
+                                                 const struct PacketHeader* packet) {
+  struct ServiceControl* control = service->control;
+  if (packet->protocol != kIpProtocolUdp || service->time_ns >= control->order_deadline_ns ||
+      control->ordered_datagram_count <= 0 || skb->mark == service->attachment->own_mark)
+    return 0;
+  __sync_fetch_and_add(&control->ordered_datagram_count, -1);
+  return 1;
+}
+
+static __always_inline int must_queue_packet(const struct Service* service,
+                                             const struct __sk_buff* skb,
+                                             const struct PacketHeader* packet) {
+  if (service->control->queues_datagrams && packet->protocol == kIpProtocolUdp) return 1;
+  // The loader has injected it.
+  if (packet->protocol == kIpProtocolUdp && skb->mark == service->attachment->verdict_mark)
+    return 0;
+  if (is_enforced(service) && admit_packet(service, skb, packet) >= kScreen) return 1;
+  if (reserve_release_order(service, skb, packet)) return 1;
+  if (!is_enforced(service) || !is_connection_request(packet) ||
+      skb->mark == service->attachment->own_mark)
+    return 0;
+  return must_await_restart(service) ||
+         (service->time_ns < service->control->policy.connection_deadline_ns &&
+          !is_bypassed(&service->control->bypass, packet, service->time_ns));
 }
 
 SEC("socket")
 int match_held_input(struct __sk_buff* skb) {
   struct PacketHeader packet = {};
-  struct Service service;
-  if (!open_service(select_packet_service(skb, &packet), &service) || !is_enforced(&service))
+  if (!parse_packet(skb, 1, &packet) || !(has_input(&packet) || is_connection_request(&packet)))
     return 0;
-  if (admit_packet(&service, skb, &packet) == kServe)
-    return skb->mark != service.attachment->own_mark && must_await_restart(&service, &packet);
+  const __u16 owner = get_port_owner(packet.flow.service_port);
+  if (!owner) return 0;
+  // If the port's only service would pass the packet, it does not matter whose the packet is.
+  const __u32 attachment_id =
+      owner == kSharedPort ? select_packet_service(skb, &packet) : get_attachment_id(owner);
+  struct Service service;
+  struct PassedPacket* passed = get_passed_packet();
+  if (!passed || !open_service(attachment_id, &service)) return 0;
+  if (!must_queue_packet(&service, skb, &packet)) {
+    const __u32 count = packet.protocol == kIpProtocolUdp && skb->gso_segs ? skb->gso_segs : 1;
+    *passed =
+        (struct PassedPacket){bpf_jiffies64(), service.time_ns, count, attachment_id, packet.flow};
+    return 0;
+  }
+  passed->remaining_count = 0;
+  if (owner != kSharedPort && select_packet_service(skb, &packet) != attachment_id) return 0;
+  record_waiting_input(&service, &packet);
   save_packet_tail(&service, skb, &packet);
   return 1;
 }
@@ -122,7 +227,7 @@ int match_held_input(struct __sk_buff* skb) {
 // A match can only say yes or no, so the rules find the queue of a held packet bit by bit.
 static __noinline int has_service_id_bit(struct __sk_buff* skb, int bit_index) {
   struct PacketHeader packet = {};
-  return select_packet_service(skb, &packet) >> bit_index & 1;
+  return parse_packet(skb, 1, &packet) && select_packet_service(skb, &packet) >> bit_index & 1;
 }
 
 #define DEFINE_BIT_MATCH(bit_index) \
@@ -145,10 +250,17 @@ DEFINE_BIT_MATCH(8) DEFINE_BIT_MATCH(9) DEFINE_BIT_MATCH(10) DEFINE_BIT_MATCH(11
              : 0;
 }
 
+// The SYN of each accepted connection has given its port a selector, and so does the loader for
+// older ones.
+static __always_inline int is_client_connection(const struct bpf_sock* socket) {
+  return socket->protocol == kIpProtocolTcp && socket->state != BPF_TCP_LISTEN &&
+         !may_have_selector(socket->src_port);
+}
+
 // Another socket has taken over the address, so its packets must not be queued.
 static __noinline void release_selector(struct __sk_buff* skb, int is_input) {
   struct PacketHeader packet = {};
-  if (parse_packet(skb, is_input, &packet))
+  if (parse_any_packet(skb, is_input, &packet))
     correct_selector(make_packet_key(get_socket_namespace(skb), &packet), 0);
 }
 
@@ -167,9 +279,11 @@ static __always_inline int is_denied(const struct Service* service, const struct
 
 // Returns whether the packet may reach the socket.
 static __noinline int enforce_policy(const struct Service* service, struct __sk_buff* skb,
-                                     const struct PacketHeader* packet) {
+                                     const struct PacketHeader* packet, int has_passed_firewall) {
   struct ServiceCounters* counters = &service->control->counters;
   const enum Admission admission = admit_packet(service, skb, packet);
+  const int has_verdict = skb->mark == service->attachment->verdict_mark;
+  if (has_verdict) skb->mark = 0;
   if (!is_enforced(service)) {
     if (admission == kHold && !(packet->tcp_flags & (kTcpSyn | kTcpReset)))
       __sync_fetch_and_add(&counters->would_hold_count, 1);
@@ -179,39 +293,54 @@ static __noinline int enforce_policy(const struct Service* service, struct __sk_
     __sync_fetch_and_add(&counters->denied_count, 1);
     return 0;
   }
-  const int has_verdict = skb->mark == service->attachment->verdict_mark;
-  if (has_verdict || skb->mark == service->attachment->own_mark) skb->mark = 0;
-  if (admission == kServe || (admission == kScreen && has_verdict) ||
-      (packet->tcp_flags & kTcpReset))
-    return 1;
+  if (skb->mark == service->attachment->own_mark) skb->mark = 0;
+  if (admission == kBypass && !has_verdict && packet->payload_length)
+    __sync_fetch_and_add(&counters->bypassed_packet_count, 1);
+  // A verdict precedes any closure. TCP sends its segment again, but a datagram would be lost.
+  if (has_verdict && (admission == kScreen || packet->protocol == kIpProtocolUdp)) return 1;
+  if (admission < kScreen || (packet->tcp_flags & kTcpReset) || has_passed_firewall) return 1;
+  record_waiting_input(service, packet);
   __sync_fetch_and_add(&counters->backstop_drop_count, 1);
+  return 0;
+}
+
+GLOBAL_FUNCTION int end_bypass(struct BypassTable* table, const struct PacketHeader* packet) {
+  if (table && packet) erase_flow(table, hash_flow(table, &packet->flow, packet->protocol));
   return 0;
 }
 
 SEC("cgroup_skb/ingress")
 int filter_input(struct __sk_buff* skb) {
   struct bpf_sock* socket = get_inet_socket(skb);
-  if (!socket) return kPassPacket;
+  if (!socket || is_client_connection(socket)) return kPassPacket;
   struct SocketState* state = get_socket_state(skb, socket);
   struct Service service;
-  if (!state || !open_service(state->attachment_id, &service) ||
+  if (!state || !find_service_memory(state->attachment_id, &service) ||
       !is_server_socket(&service, socket, state)) {
-    if (may_have_selector(socket->src_port)) release_selector(skb, 1);
+    if (may_have_selector(socket->src_port) && !(state && state->is_undecided))
+      release_selector(skb, 1);
     return kPassPacket;
   }
   struct PacketHeader packet = {};
   if (!parse_packet(skb, 1, &packet)) {
     __sync_fetch_and_add(&service.control->counters.uncaptured_packet_count, 1);
+    service.time_ns = bpf_ktime_get_boot_ns();
     return !is_enforced(&service) ||
            (is_unrestricted(&service) && !service.control->policy.allowed_networks.count);
   }
-  const int is_admitted = enforce_policy(&service, skb, &packet);
+  const int is_admitted =
+      enforce_policy(&service, skb, &packet, follow_firewall(&service, &packet));
   if (!is_admitted || (packet.tcp_flags & kTcpSyn) || !may_have_selector(socket->src_port))
     correct_selector(make_packet_key(get_socket_namespace(skb), &packet), state->attachment_id);
   if (!is_admitted) return kDropPacket;
   if (packet.protocol == kIpProtocolUdp) {
     capture_datagram(&service, skb, &packet, 1);
   } else {
+    // A new connection does not inherit the bypass of an earlier one with the same addresses.
+    const int is_new = socket->state == BPF_TCP_LISTEN && is_connection_request(&packet);
+    if (is_new && service.control->policy.has_filters)
+      end_bypass(&service.control->bypass, &packet);
+    expire_waiting_input(&service, &packet, is_new);
     if (socket->bound_dev_if && !state->is_anchored)
       record_interface(skb, socket->bound_dev_if, &packet);
     capture_segment(&service, skb, socket, state, &packet);
@@ -225,7 +354,7 @@ static __noinline void mark_own_packet(const struct Service* service, struct __s
   struct PacketHeader packet = {};
   if (skb->ifindex == kLoopbackIndex && is_enforced(service) &&
       (!is_unrestricted(service) || policy->allowed_networks.count) &&
-      parse_packet(skb, 1, &packet) &&
+      parse_packet(skb, 1, &packet) && may_have_selector(packet.flow.service_port) &&
       select_service(make_packet_key(get_socket_namespace(skb), &packet)) ==
           service->attachment->attachment_id)
     skb->mark = service->attachment->own_mark;
@@ -234,7 +363,8 @@ static __noinline void mark_own_packet(const struct Service* service, struct __s
 SEC("cgroup_skb/egress")
 int capture_output(struct __sk_buff* skb) {
   struct bpf_sock* socket = get_inet_socket(skb);
-  if (!socket) return kPassPacket;
+  if (!socket || (is_client_connection(socket) && skb->ifindex != kLoopbackIndex))
+    return kPassPacket;
   struct SocketState* state = get_socket_state(skb, socket);
   struct Service service;
   const int has_service = state && open_service(state->attachment_id, &service);
@@ -253,37 +383,9 @@ int capture_output(struct __sk_buff* skb) {
     capture_datagram(&service, skb, &packet, 0);
   } else {
     capture_reply(&service, skb, socket, state, &packet);
+    if (detect_lost_input(&service, skb, state, &packet)) return kDropPacket;
   }
   return kPassPacket;
-}
-
-// A held first packet does not reach filter_input, which corrects selectors.
-static __always_inline int register_socket(struct bpf_sock* socket, const __u32* address) {
-  const __u16 port = socket->src_port;
-  const __u32 protocol = socket->protocol;
-  if (protocol != kIpProtocolUdp && protocol != kIpProtocolTcp) return 1;
-  // The hook cannot tell whether the kernel has chosen the port.
-  const __u32 attachment_id = find_binding_service(socket);
-  const int may_be_client = port >= kFirstEphemeralPort;
-  if (attachment_id ? !may_be_client : may_have_selector(port)) {
-    correct_selector(make_selector_key(bpf_get_netns_cookie(socket), protocol, address, port),
-                     attachment_id);
-  }
-  return 1;
-}
-
-SEC("cgroup/post_bind4")
-int register_ipv4_socket(struct bpf_sock* socket) {
-  __u32 address[4];
-  read_ipv4_address(socket, address);
-  return register_socket(socket, address);
-}
-
-SEC("cgroup/post_bind6")
-int register_ipv6_socket(struct bpf_sock* socket) {
-  __u32 address[4];
-  read_ipv6_address(socket, address);
-  return register_socket(socket, address);
 }
 
 static __always_inline struct bpf_sock* find_connection(struct __sk_buff* skb,
@@ -316,6 +418,9 @@ int query_connection(struct __sk_buff* skb) {
   const __u32* interface_index = bpf_map_lookup_elem(&network_interfaces, &key);
   if (interface_index) query.bound_interface_index = *interface_index;
   bpf_skb_store_bytes(skb, kEthernetHeaderBytes, &query, sizeof query, 0);
+  struct Service service;
+  if (!find_service_memory(query.attachment_id, &service)) return 0;
+  const __u32 head_cursor = service.control->counters.cursors[kHeadRing];
   struct bpf_sock* socket = find_connection(skb, &query.flow);
   if (!socket) return 0;
   const struct tcp_request_sock* request = bpf_skc_to_tcp_request_sock(socket);
@@ -336,6 +441,8 @@ int query_connection(struct __sk_buff* skb) {
                                                  ? state->initial_sequence
                                                  : read_initial_sequence(connection),
                                              connection->rcv_nxt};
+      query.state.head_record_number =
+          has_state && state->is_anchored ? state->saved_head_cursor : head_cursor;
     }
   }
   bpf_sk_release(socket);

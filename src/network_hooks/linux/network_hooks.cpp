@@ -7,6 +7,7 @@
 #include <mutex>
 #include <thread>
 
+#include "network_hooks/linux/pin_layout.h"
 #include "network_hooks/linux/service_relay.h"
 #include "platform/clock.h"
 #include "process_hooks/linux/kernel_abi.h"
@@ -22,8 +23,10 @@ constexpr std::uint32_t kStopSource = kServiceIdLimit + 1;
 // One thread serves the guards of all services, one message at a time for each.
 class LoadedNetworkHooks final : public NetworkHooks {
  public:
-  explicit LoadedNetworkHooks(std::unique_ptr<KernelPrograms> programs)
+  LoadedNetworkHooks(std::unique_ptr<KernelPrograms> programs,
+                     std::shared_ptr<DescriptorStore> store)
       : programs_(std::move(programs)),
+        store_(std::move(store)),
         samples_(ring_buffer__new(programs_->get_sample_map(), &report_sample, this, nullptr),
                  &ring_buffer__free) {}
   LoadedNetworkHooks(const LoadedNetworkHooks&) = delete;
@@ -46,18 +49,26 @@ class LoadedNetworkHooks final : public NetworkHooks {
     TOCSIN_ASSIGN_OR_RETURN(maps, programs_->add_service(attachment));
     const std::scoped_lock lock(mutex_);
     ServiceRelay& relay =
-        relays_.try_emplace(attachment.service_id, *programs_, namespaces_, std::move(maps))
+        relays_.try_emplace(attachment.service_id, *programs_, namespaces_, store_, std::move(maps))
             .first->second;
     close_channel(relay);
     TOCSIN_ASSIGN_OR_RETURN(channel, relay.attach_guard(attachment));
+    programs_->finish_takeover(attachment.service_id);
     TOCSIN_RETURN_IF_ERROR(watch_descriptor(relay.get_channel(), attachment.service_id));
     return channel;
   }
 
   void detach_service(std::uint32_t service_id) override {
     programs_->remove_service(service_id);
-    const std::scoped_lock lock(mutex_);
-    if (auto entry = relays_.extract(service_id)) close_channel(entry.mapped());
+    std::unique_lock lock(mutex_);
+    auto entry = relays_.extract(service_id);
+    if (!entry) return;
+    epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, entry.mapped().get_channel(), nullptr);
+    lock.unlock();
+    entry.mapped().release_held_input();
+    lock.lock();
+    entry.mapped().remove_queues({});
+    close_channel(entry.mapped());
   }
 
  private:
@@ -90,7 +101,7 @@ class LoadedNetworkHooks final : public NetworkHooks {
         if (source == kStopSource) return;
         if (source == kSampleSource) ring_buffer__consume(samples_.get());
         const auto entry = relays_.find(source);
-        if (entry != relays_.end() && !entry->second.handle_requests())
+        if (entry != relays_.end() && !entry->second.handle_requests(message_buffer_))
           close_channel(entry->second);
       }
       if (get_current_time() < check_time) continue;
@@ -101,9 +112,11 @@ class LoadedNetworkHooks final : public NetworkHooks {
   }
 
   std::unique_ptr<KernelPrograms> programs_;
+  std::shared_ptr<DescriptorStore> store_;
   std::unique_ptr<ring_buffer, decltype(&ring_buffer__free)> samples_;
   FileDescriptor epoll_{epoll_create1(EPOLL_CLOEXEC)};
   FileDescriptor stop_event_{eventfd(0, EFD_CLOEXEC)};
+  std::vector<char> message_buffer_ = std::vector<char>(kMaxRelayMessageBytes);
   std::mutex mutex_;  // Guards the next two members.
   NamespaceCache namespaces_;
   std::map<std::uint32_t, ServiceRelay> relays_;
@@ -113,13 +126,14 @@ class LoadedNetworkHooks final : public NetworkHooks {
 }  // namespace
 
 Result<std::unique_ptr<NetworkHooks>> NetworkHooks::load(const Path& pin_directory,
-                                                         const Path& cgroup_root) {
+                                                         const Path& cgroup_root,
+                                                         std::shared_ptr<DescriptorStore> store) {
   TOCSIN_ASSIGN_OR_RETURN(programs, KernelPrograms::load(pin_directory, cgroup_root));
-  auto hooks = std::make_unique<LoadedNetworkHooks>(std::move(programs));
+  auto hooks = std::make_unique<LoadedNetworkHooks>(std::move(programs), std::move(store));
   TOCSIN_RETURN_IF_ERROR(hooks->start_thread());
   return hooks;
 }
 
-void NetworkHooks::unload(const Path& pin_directory) { KernelPrograms::unload(pin_directory); }
+void NetworkHooks::unload(const Path& pin_directory) { remove_all_layouts(pin_directory); }
 
 }  // namespace tocsin

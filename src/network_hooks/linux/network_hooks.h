@@ -1,12 +1,24 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
+#include <functional>
 #include <memory>
+#include <vector>
 
+#include "network_hooks/linux/descriptor_store.h"
 #include "platform/file_descriptor.h"
 #include "platform/files.h"
 
 namespace tocsin {
+
+// The address of a socket unit's socket.
+struct ActivatedPort {
+  std::uint32_t protocol = 0;  // IPPROTO_TCP or IPPROTO_UDP.
+  // In network byte order. IPv4 is IPv4-mapped, and a wildcard of either family is all zeros.
+  std::array<std::uint32_t, 4> address{};
+  std::uint16_t port = 0;
+};
 
 struct NetworkAttachment {
   static constexpr std::size_t kDefaultCaptureBytes = std::size_t{2} << 20;
@@ -21,21 +33,31 @@ struct NetworkAttachment {
   // A network namespace in which the service will listen, if it has no process yet. The default is
   // the caller's.
   int network_namespace = -1;
+  // In that namespace, a server socket of any cgroup with one of these addresses belongs to the
+  // service, also while neither the service nor the loader runs. Replaces the previous list.
+  std::vector<ActivatedPort> activated_ports;
+  // systemd does not see input that waits before such a socket. This is then called about once a
+  // second until the service runs, on the relay's thread, and must not block.
+  std::function<void()> on_activation;
+  // Up to 8 ports that the service may bind without CAP_NET_BIND_SERVICE.
+  std::vector<std::uint16_t> privileged_ports{};
 };
 
 // The kernel programs that capture and hold the input of all attached services, and the firewall
 // tables that send held input to their guards. Needs root. Not thread-safe.
 //
 // The programs and maps are pinned, so capture and the gate's deadline outlive this object. The
-// firewall tables and the thread that relays verdicts end with it. Input that must wait is then
-// dropped, and TCP retransmits it.
+// thread that relays verdicts ends with it. The firewall tables and the queues outlive the process
+// in the DescriptorStore. Without them, input that must wait is dropped, and TCP retransmits it.
 class NetworkHooks {
  public:
   // Call it after ProcessHooks::load with the same pin_directory. The programs run for the sockets
   // of cgroup_root and its descendants. Attached services stay attached, and their programs are
-  // replaced atomically. An error names the missing kernel feature.
-  [[nodiscard]] static Result<std::unique_ptr<NetworkHooks>> load(const Path& pin_directory,
-                                                                  const Path& cgroup_root);
+  // replaced atomically. The services of hooks with another layout keep those until attach_service,
+  // and then start anew. An error names the missing kernel feature.
+  [[nodiscard]] static Result<std::unique_ptr<NetworkHooks>> load(
+      const Path& pin_directory, const Path& cgroup_root,
+      std::shared_ptr<DescriptorStore> store = std::make_shared<DescriptorStore>());
   // Detaches the programs and all services, and removes their pins.
   static void unload(const Path& pin_directory);
 
@@ -46,7 +68,7 @@ class NetworkHooks {
   // its capture and its gate. The guard finds later sockets and namespaces through the channel.
   [[nodiscard]] virtual Result<FileDescriptor> attach_service(
       const NetworkAttachment& attachment) = 0;
-  // Held input flows. Idempotent.
+  // Held input flows, which takes at most 5 s for each namespace. Idempotent.
   virtual void detach_service(std::uint32_t service_id) = 0;
 };
 

@@ -8,6 +8,7 @@
 
 #include <cstring>
 
+#include "network_hooks/linux/datagram_injection.h"
 #include "network_hooks/linux/netlink_socket.h"
 
 namespace tocsin {
@@ -47,16 +48,33 @@ Result<FileDescriptor> NetworkNamespace::open_diagnostics_socket() const {
 }
 
 Result<PacketQueue> NetworkNamespace::add_queue(std::uint32_t service_id,
-                                                const MatchPrograms& programs) {
-  if (!firewall_) {
-    TOCSIN_ASSIGN_OR_RETURN(
-        firewall, run_in_namespace(file_, [&] { return FirewallTable::create(programs); }));
-    firewall_ = std::move(firewall);
-  }
-  TOCSIN_ASSIGN_OR_RETURN(queue,
-                          run_in_namespace(file_, [&] { return PacketQueue::open(service_id); }));
-  TOCSIN_RETURN_IF_ERROR(firewall_->set_queue(service_id, queue.get_number()));
-  return queue;
+                                                const MatchPrograms& programs,
+                                                const std::shared_ptr<DescriptorStore>& store) {
+  return run_in_namespace(file_, [&]() -> Result<PacketQueue> {
+    if (!firewall_) {
+      TOCSIN_ASSIGN_OR_RETURN(
+          socket, open_stored_netfilter_socket(store, fmt::format("tables_{}", cookie_)));
+      TOCSIN_ASSIGN_OR_RETURN(firewall, FirewallTable::create(std::move(socket), programs));
+      firewall_ = std::move(firewall);
+    }
+    TOCSIN_ASSIGN_OR_RETURN(socket, open_stored_netfilter_socket(
+                                        store, fmt::format("queue_{}_{}", cookie_, service_id)));
+    TOCSIN_ASSIGN_OR_RETURN(queue, PacketQueue::open(std::move(socket), service_id));
+    TOCSIN_RETURN_IF_ERROR(firewall_->set_queue(service_id, queue.get_number()));
+    return queue;
+  });
+}
+
+Result<QueueUsage> NetworkNamespace::read_queue_usage(const PacketQueue& queue) const {
+  return run_in_namespace(file_, [&] { return queue.read_usage(); });
+}
+
+bool NetworkNamespace::inject_packet(ByteView packet, const FlowKey& flow,
+                                     std::uint32_t interface_index, std::uint32_t mark) const {
+  const auto inject = [&]() -> Result<bool> {
+    return tocsin::inject_packet(packet, flow, interface_index, mark);
+  };
+  return run_in_namespace(file_, inject).value_or(false);
 }
 
 ConnectionState NetworkNamespace::query_connection(int program, std::uint32_t attachment_id,

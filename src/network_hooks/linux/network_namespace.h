@@ -13,14 +13,19 @@ class NetworkNamespace {
   // `file` is a namespace file, such as /proc/PID/ns/net.
   [[nodiscard]] static Result<NetworkNamespace> open(FileDescriptor file);
 
-  // Also creates the firewall tables, with the first queue.
+  // Also creates the firewall tables, with the first queue. Both continue those in the store.
   [[nodiscard]] Result<PacketQueue> add_queue(std::uint32_t service_id,
-                                              const MatchPrograms& programs);
+                                              const MatchPrograms& programs,
+                                              const std::shared_ptr<DescriptorStore>& store);
 
   // `program` is query_connection. Corrects interface_index for a socket that is bound to another.
   [[nodiscard]] ConnectionState query_connection(int program, std::uint32_t attachment_id,
                                                  const FlowKey& flow,
                                                  std::uint32_t& interface_index) const;
+  [[nodiscard]] Result<QueueUsage> read_queue_usage(const PacketQueue& queue) const;
+  // As the function of that name.
+  [[nodiscard]] bool inject_packet(ByteView packet, const FlowKey& flow,
+                                   std::uint32_t interface_index, std::uint32_t mark) const;
   // For a guard, which may be in another namespace.
   [[nodiscard]] Result<FileDescriptor> open_diagnostics_socket() const;
 

@@ -10,9 +10,11 @@ extern "C" {
 }
 
 #include <array>
+#include <sstream>
 
 #include "network_hooks/linux/netlink_socket.h"
 #include "network_hooks/linux/service_memory.h"
+#include "platform/files.h"
 
 namespace tocsin {
 namespace {
@@ -23,7 +25,8 @@ constexpr std::uint32_t kQueueNumberCount = 20000;
 constexpr std::uint32_t kQueueNumberStride = 4099;
 constexpr int kMaxBindAttemptCount = 64;
 constexpr std::uint32_t kMaxQueueLength = 32768;
-constexpr int kSocketBufferBytes = 8 << 20;  // The kernel doubles it.
+constexpr int kSocketBufferBytes = 8 << 20;   // The kernel doubles it.
+constexpr int kRepeatBufferBytes = 64 << 20;  // For all that a guard can hold.
 
 using MessageBuffer = std::array<nlmsghdr, 16>;
 
@@ -31,11 +34,29 @@ nlmsghdr* start_message(MessageBuffer& buffer, int type, std::uint16_t queue_num
   return nfq_nlmsg_put(reinterpret_cast<char*>(buffer.data()), type, queue_number);
 }
 
+// Fails unless the socket has a queue in the calling thread's network namespace.
+Result<QueueUsage> read_socket_usage(int socket) {
+  sockaddr_nl address{};
+  socklen_t length = sizeof(address);
+  getsockname(socket, reinterpret_cast<sockaddr*>(&address), &length);
+  if (address.nl_pid == 0) return make_error("the netlink socket is not bound");
+  TOCSIN_ASSIGN_OR_RETURN(table, read_file("/proc/thread-self/net/netfilter/nfnetlink_queue"));
+  std::istringstream lines(table);
+  // The columns are the queue's number, its port ID, its length, and five more up to the last ID.
+  for (std::array<std::uint32_t, 9> row{}; lines;) {
+    for (std::uint32_t& value : row) lines >> value;
+    if (lines && row[1] == address.nl_pid)
+      return QueueUsage{static_cast<std::uint16_t>(row[0]), row[2], row[7]};
+  }
+  return make_error("the kernel lists no queue of port_id={}", address.nl_pid);
+}
+
 }  // namespace
 
-Result<PacketQueue> PacketQueue::open(std::uint32_t service_id) {
-  TOCSIN_ASSIGN_OR_RETURN(socket, open_netlink_socket(NETLINK_NETFILTER));
-  setsockopt(socket.get(), SOL_SOCKET, SO_RCVBUFFORCE, &kSocketBufferBytes, sizeof(int));
+Result<PacketQueue> PacketQueue::open(StoredDescriptor socket, std::uint32_t service_id) {
+  setsockopt(socket->get(), SOL_SOCKET, SO_RCVBUFFORCE, &kSocketBufferBytes, sizeof(int));
+  if (const Result<QueueUsage> usage = read_socket_usage(socket->get()))
+    return PacketQueue(std::move(socket), usage->queue_number, usage->last_packet_id);
   for (int attempt = 0; attempt < kMaxBindAttemptCount; ++attempt) {
     const auto number = static_cast<std::uint16_t>(
         kFirstQueueNumber + (service_id + attempt * kQueueNumberStride) % kQueueNumberCount);
@@ -45,16 +66,21 @@ Result<PacketQueue> PacketQueue::open(std::uint32_t service_id) {
     nfq_nlmsg_cfg_put_cmd(message, AF_UNSPEC, NFQNL_CFG_CMD_BIND);
     nfq_nlmsg_cfg_put_params(message, NFQNL_COPY_PACKET, kQueueCopyBytes);
     nfq_nlmsg_cfg_put_qmaxlen(message, kMaxQueueLength);
-    errno = exchange_netlink_messages(socket.get(), get_message_bytes(*message));
-    if (errno == 0) return PacketQueue(std::move(socket), number);
+    errno = exchange_netlink_messages(socket->get(), get_message_bytes(*message));
+    if (errno == 0) return PacketQueue(std::move(socket), number, 0);
     if (errno != EPERM && errno != EBUSY) break;  // Those mean that another socket has the number.
   }
   return make_system_error("cannot bind a packet queue; it needs CONFIG_NETFILTER_NETLINK_QUEUE");
 }
 
-PacketQueue::~PacketQueue() {
-  if (!socket_.is_valid()) return;
-  add_verdict_for_all(NF_ACCEPT);
+PacketQueue::PacketQueue(StoredDescriptor socket, std::uint16_t number,
+                         std::uint32_t recent_packet_id)
+    : socket_(std::move(socket)),
+      number_(number),
+      id_(get_socket_cookie(socket_->get())),
+      recent_packet_id_(recent_packet_id) {}
+
+void PacketQueue::unbind_socket() {
   MessageBuffer buffer{};
   nlmsghdr* message = start_message(buffer, NFQNL_MSG_CONFIG, number_);
   nfq_nlmsg_cfg_put_cmd(message, AF_UNSPEC, NFQNL_CFG_CMD_UNBIND);
@@ -62,9 +88,17 @@ PacketQueue::~PacketQueue() {
   send_verdicts();
 }
 
-void PacketQueue::accept_packet(std::uint32_t packet_id, std::uint32_t mark) {
-  add_verdict(NFQNL_MSG_VERDICT, packet_id, NF_ACCEPT, mark);
+void PacketQueue::accept_packet(std::uint32_t packet_id, std::uint32_t mark, ByteView replacement) {
+  add_verdict(NFQNL_MSG_VERDICT, packet_id, NF_ACCEPT, mark, replacement);
 }
+
+void PacketQueue::accept_packets_up_to(std::uint32_t packet_id) {
+  add_verdict(NFQNL_MSG_VERDICT_BATCH, packet_id, NF_ACCEPT);
+}
+
+Result<QueueUsage> PacketQueue::read_usage() const { return read_socket_usage(get_socket()); }
+
+void PacketQueue::accept_all_packets() { add_verdict_for_all(NF_ACCEPT); }
 
 void PacketQueue::drop_packet(std::uint32_t packet_id) {
   add_verdict(NFQNL_MSG_VERDICT, packet_id, NF_DROP);
@@ -75,12 +109,15 @@ void PacketQueue::repeat_packet(std::uint32_t packet_id) {
 }
 
 void PacketQueue::add_verdict(int message_type, std::uint32_t packet_id, int verdict,
-                              std::uint32_t mark) {
-  MessageBuffer buffer{};
-  nlmsghdr* message = start_message(buffer, message_type, number_);
+                              std::uint32_t mark, ByteView replacement) {
+  const std::size_t offset = verdicts_.size();
+  verdicts_.resize(offset + sizeof(MessageBuffer) + replacement.size());
+  nlmsghdr* message = nfq_nlmsg_put(&verdicts_[offset], message_type, number_);
   nfq_nlmsg_verdict_put(message, static_cast<int>(packet_id), verdict);
   if (mark != 0) nfq_nlmsg_verdict_put_mark(message, mark);
-  verdicts_ += get_message_bytes(*message);
+  if (!replacement.empty())
+    nfq_nlmsg_verdict_put_pkt(message, replacement.data(), replacement.size());
+  verdicts_.resize(offset + get_message_bytes(*message).size());
   if (message_type == NFQNL_MSG_VERDICT) recent_packet_id_ = packet_id;
 }
 
@@ -89,18 +126,20 @@ void PacketQueue::add_verdict_for_all(int verdict) {
   add_verdict(NFQNL_MSG_VERDICT_BATCH, recent_packet_id_ + (1U << 30), verdict);
 }
 
-// The kernel reports a packet that it has already discarded to the reader, which ignores that.
+// The kernel reports a packet that it has already discarded to the reader.
 void PacketQueue::send_verdicts() {
-  if (!verdicts_.empty()) send(socket_.get(), verdicts_.data(), verdicts_.size(), 0);
+  if (!verdicts_.empty()) send(socket_->get(), verdicts_.data(), verdicts_.size(), 0);
   verdicts_.clear();
 }
 
 void PacketQueue::repeat_all_packets() {
   for (std::uint32_t count = 0; count <= kMaxQueueLength; ++count) {
-    if (recv(socket_.get(), nullptr, 0, MSG_TRUNC | MSG_DONTWAIT) < 0 && errno != ENOBUFS) break;
+    if (recv(socket_->get(), nullptr, 0, MSG_TRUNC | MSG_DONTWAIT) < 0 && errno != ENOBUFS) break;
   }
+  setsockopt(socket_->get(), SOL_SOCKET, SO_RCVBUFFORCE, &kRepeatBufferBytes, sizeof(int));
   add_verdict_for_all(NF_REPEAT);
   send_verdicts();
+  setsockopt(socket_->get(), SOL_SOCKET, SO_RCVBUFFORCE, &kSocketBufferBytes, sizeof(int));
 }
 
 }  // namespace tocsin

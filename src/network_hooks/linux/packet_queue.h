@@ -4,25 +4,32 @@
 
 #include "common/bytes.h"
 #include "common/result.h"
-#include "platform/file_descriptor.h"
+#include "network_hooks/linux/descriptor_store.h"
 
 namespace tocsin {
+
+struct QueueUsage {
+  std::uint16_t queue_number = 0;
+  std::uint32_t packet_count = 0;
+  std::uint32_t last_packet_id = 0;
+};
 
 // The privileged side of one NFQUEUE: it configures the queue and sends verdicts, and reads no
 // packet. The kernel drops the packets that exceed the queue or its socket's buffer.
 class PacketQueue {
  public:
-  // Binds an unused queue number of the calling thread's network namespace. The search starts at a
-  // number that follows from service_id.
-  [[nodiscard]] static Result<PacketQueue> open(std::uint32_t service_id);
+  // The socket of an earlier process keeps its queue and its packets. Another binds an unused queue
+  // number, and the search starts at one that follows from service_id. The calling thread must be
+  // in the socket's network namespace.
+  [[nodiscard]] static Result<PacketQueue> open(StoredDescriptor socket, std::uint32_t service_id);
 
-  PacketQueue(PacketQueue&&) = default;
-  PacketQueue& operator=(PacketQueue&&) = delete;
-  // Accepts the remaining packets, and unbinds the socket, of which a guard may keep a duplicate.
-  ~PacketQueue();
+  // Ends the queue, of whose socket a guard may keep a duplicate. That drops the remaining packets.
+  void unbind_socket();
 
-  // These three take effect at send_verdicts.
-  void accept_packet(std::uint32_t packet_id, std::uint32_t mark);
+  // These five take effect at send_verdicts. A replacement has at most kQueueCopyBytes.
+  void accept_packet(std::uint32_t packet_id, std::uint32_t mark, ByteView replacement = {});
+  void accept_packets_up_to(std::uint32_t packet_id);
+  void accept_all_packets();
   void drop_packet(std::uint32_t packet_id);
   void repeat_packet(std::uint32_t packet_id);
   void send_verdicts();
@@ -30,18 +37,23 @@ class PacketQueue {
   // For a new reader: each packet without a verdict is delivered again, once.
   void repeat_all_packets();
 
-  [[nodiscard]] int get_socket() const { return socket_.get(); }
+  // The calling thread must be in the queue's network namespace.
+  [[nodiscard]] Result<QueueUsage> read_usage() const;
+  [[nodiscard]] int get_socket() const { return socket_->get(); }
+  // No other queue has had it.
+  [[nodiscard]] std::uint64_t get_id() const { return id_; }
   [[nodiscard]] std::uint16_t get_number() const { return number_; }
 
  private:
-  PacketQueue(FileDescriptor socket, std::uint16_t number)
-      : socket_(std::move(socket)), number_(number) {}
-  void add_verdict(int message_type, std::uint32_t packet_id, int verdict, std::uint32_t mark = 0);
+  PacketQueue(StoredDescriptor socket, std::uint16_t number, std::uint32_t recent_packet_id);
+  void add_verdict(int message_type, std::uint32_t packet_id, int verdict, std::uint32_t mark = 0,
+                   ByteView replacement = {});
   void add_verdict_for_all(int verdict);
 
-  FileDescriptor socket_;
+  StoredDescriptor socket_;
   std::uint16_t number_;
-  std::uint32_t recent_packet_id_ = 0;
+  std::uint64_t id_;
+  std::uint32_t recent_packet_id_;
   Bytes verdicts_;
 };
 

@@ -19,6 +19,7 @@ struct net_device {
 };
 struct sock_common {
   possible_net_t skc_net;
+  __u8 skc_ipv6only : 1;
 };
 struct sock_cgroup_data {
   struct cgroup* cgroup;
@@ -27,6 +28,7 @@ struct sock {
   struct sock_common __sk_common;
   struct sock_cgroup_data sk_cgrp_data;
   __u8 sk_userlocks : 4;
+  __u8 sk_shutdown;
 };
 struct sk_buff {
   struct sock* sk;
@@ -59,27 +61,33 @@ static __always_inline __u64 bound_length(__u64 length, __u64 limit) {
 // loops would otherwise exceed its limit. A pointer argument counts as possibly null.
 #define GLOBAL_FUNCTION __noinline
 
-struct PortSet {
-  __u8 contains_port[1 << 16];
-};
-
 DEFINE_PINNED_MAP(network_attachments, BPF_MAP_TYPE_ARRAY, __u32, struct AttachmentRecord,
                   kServiceIdLimit);
 DEFINE_PINNED_MAP(network_selectors, BPF_MAP_TYPE_LRU_HASH, struct SelectorKey, __u32,
                   kSelectorCapacity);
 
+// The addresses at which a server socket of any cgroup belongs to a service. Only the loader writes
+// it. The value is an attachment_id.
+struct {
+  __uint(type, BPF_MAP_TYPE_HASH);
+  __uint(max_entries, kSelectorCapacity);
+  __uint(map_flags, BPF_F_NO_PREALLOC);
+  __uint(pinning, LIBBPF_PIN_BY_NAME);
+  __type(key, struct SelectorKey);
+  __type(value, __u32);
+} network_reserved SEC(".maps");
+
 // The interface to which a TCP socket is bound. A local client's packets show the loopback
 // interface instead, with which a look-up misses the socket.
 DEFINE_PINNED_MAP(network_interfaces, BPF_MAP_TYPE_LRU_HASH, struct SelectorKey, __u32, 1024);
 
-// The ports that have ever had a selector. Other traffic costs no hash look-up.
 struct {
   __uint(type, BPF_MAP_TYPE_ARRAY);
   __uint(max_entries, 1);
   __uint(map_flags, BPF_F_MMAPABLE);
   __uint(pinning, LIBBPF_PIN_BY_NAME);
   __type(key, __u32);
-  __type(value, struct PortSet);
+  __type(value, struct PortOwners);
 } network_ports SEC(".maps");
 
 struct {
@@ -124,7 +132,8 @@ static __always_inline int is_attached(__u32 attachment_id) {
   return attachment_id && get_attachment_id(attachment_id % kServiceIdLimit) == attachment_id;
 }
 
-static __always_inline int open_service(__u32 attachment_id, struct Service* service) {
+// Sets all but time_ns.
+static __always_inline int find_service_memory(__u32 attachment_id, struct Service* service) {
   const __u32 service_id = attachment_id % kServiceIdLimit;
   const __u32 control_index = 0;
   service->id = service_id;
@@ -134,20 +143,33 @@ static __always_inline int open_service(__u32 attachment_id, struct Service* ser
   service->blocks = bpf_map_lookup_elem(&network_memory, &service_id);
   if (!service->blocks) return 0;
   service->control = bpf_map_lookup_elem(service->blocks, &control_index);
-  if (!service->control) return 0;
+  return service->control != 0;
+}
+
+static __always_inline int open_service(__u32 attachment_id, struct Service* service) {
+  if (!find_service_memory(attachment_id, service)) return 0;
   service->time_ns = bpf_ktime_get_boot_ns();
   return 1;
 }
 
-static __always_inline __u8* get_port_flag(__u16 port) {
+static __always_inline __u16* find_port_owner(__u16 port) {
   const __u32 index = 0;
-  struct PortSet* ports = bpf_map_lookup_elem(&network_ports, &index);
-  return ports ? &ports->contains_port[bound_index(port, 1 << 16)] : 0;
+  struct PortOwners* owners = bpf_map_lookup_elem(&network_ports, &index);
+  return owners ? &owners->service_ids[bound_index(port, 1 << 16)] : 0;
 }
 
-static __always_inline int may_have_selector(__u16 port) {
-  const __u8* flag = get_port_flag(port);
-  return flag && *flag;
+static __always_inline __u16 get_port_owner(__u16 port) {
+  const __u16* owner = find_port_owner(port);
+  return owner ? *owner : 0;
+}
+
+static __always_inline int may_have_selector(__u16 port) { return get_port_owner(port) != 0; }
+
+static __always_inline void add_port_owner(__u16 port, __u32 attachment_id) {
+  __u16* owner = find_port_owner(port);
+  const __u16 service_id = attachment_id % kServiceIdLimit;
+  if (owner && service_id && *owner != service_id && *owner != kSharedPort)
+    *owner = get_attachment_id(*owner) ? kSharedPort : service_id;
 }
 
 // bpf_get_netns_cookie is available to these program types only from Linux 6.15.
@@ -182,10 +204,15 @@ static __always_inline __u32 select_service(struct SelectorKey key) {
 
 // Makes select_service return attachment_id for the key.
 static __always_inline void correct_selector(struct SelectorKey key, __u32 attachment_id) {
+  add_port_owner(key.port, attachment_id);
   if (select_service(key) == attachment_id) return;
-  __u8* flag = get_port_flag(key.port);
-  if (flag) *flag = 1;
   bpf_map_update_elem(&network_selectors, &key, &attachment_id, BPF_ANY);
+}
+
+// Returns an attachment_id, or 0.
+static __always_inline __u32 find_reservation(const struct SelectorKey* key) {
+  const __u32* attachment_id = bpf_map_lookup_elem(&network_reserved, key);
+  return attachment_id && is_attached(*attachment_id) ? *attachment_id : 0;
 }
 
 // Returns the attachment_id of the innermost service whose cgroup has created the socket, or 0.
@@ -230,32 +257,53 @@ static __always_inline void read_ipv6_address(const volatile struct bpf_sock* so
   asm volatile("" ::: "memory");
 }
 
+static __always_inline struct SelectorKey make_socket_key(struct __sk_buff* skb,
+                                                          struct bpf_sock* socket) {
+  __u32 address[4];
+  if (socket->family == kIpv4Family) {
+    read_ipv4_address(socket, address);
+  } else {
+    read_ipv6_address(socket, address);
+  }
+  return make_selector_key(get_socket_namespace(skb), socket->protocol, address, socket->src_port);
+}
+
+// The state of a socket that has none yet. Its attachment_id is 0 unless it belongs to a service.
+static __noinline void classify_socket(struct __sk_buff* skb, struct bpf_sock* socket,
+                                       struct SocketState* state) {
+  const int is_connection = socket->protocol == kIpProtocolTcp && socket->state != BPF_TCP_LISTEN;
+  state->attachment_id = find_socket_service(skb);
+  if (!state->attachment_id) {
+    if (!may_have_selector(socket->src_port)) return;
+    struct SelectorKey key = make_socket_key(skb, socket);
+    state->attachment_id = find_reservation(&key);
+    __builtin_memset(key.address, 0, sizeof key.address);
+    if (!state->attachment_id && is_connection) state->attachment_id = find_reservation(&key);
+    if (!state->attachment_id) return;
+  }
+  if (socket->protocol == kIpProtocolUdp) {
+    const struct sock* kernel_socket = BPF_CORE_READ((struct sk_buff*)skb, sk);
+    state->is_server =
+        (BPF_CORE_READ_BITFIELD_PROBED(kernel_socket, sk_userlocks) & kBindPortLock) != 0;
+  } else if (!is_connection) {
+    state->is_server = 1;
+  } else if (socket->state != BPF_TCP_SYN_SENT) {  // It predates the attachment.
+    state->is_server = select_service(make_socket_key(skb, socket)) == state->attachment_id;
+    state->is_undecided = !state->is_server;
+  }
+}
+
 // Returns null unless the socket belongs to an attached service. That includes the sockets of other
-// cgroups, such as activated ones, to which the loader has given a state.
+// cgroups, such as activated ones, that have a reserved address or a state from the loader.
 static __always_inline struct SocketState* get_socket_state(struct __sk_buff* skb,
                                                             struct bpf_sock* socket) {
   struct SocketState* state = bpf_sk_storage_get(&network_sockets, socket, 0, 0);
-  if (state && is_attached(state->attachment_id)) return state;
-  const __u32 attachment_id = find_socket_service(skb);
-  if (!attachment_id) return 0;
-  struct SocketState initial = {.attachment_id = attachment_id};
-  if (socket->protocol == kIpProtocolUdp) {
-    const struct sock* kernel_socket = BPF_CORE_READ((struct sk_buff*)skb, sk);
-    initial.is_server =
-        (BPF_CORE_READ_BITFIELD_PROBED(kernel_socket, sk_userlocks) & kBindPortLock) != 0;
-  } else if (socket->state == BPF_TCP_LISTEN) {
-    initial.is_server = 1;
-  } else if (socket->state != BPF_TCP_SYN_SENT) {  // It predates the attachment.
-    __u32 address[4];
-    if (socket->family == kIpv4Family) {
-      read_ipv4_address(socket, address);
-    } else {
-      read_ipv6_address(socket, address);
-    }
-    initial.is_server =
-        select_service(make_selector_key(get_socket_namespace(skb), kIpProtocolTcp, address,
-                                         socket->src_port)) == attachment_id;
-  }
+  if (state && is_attached(state->attachment_id) &&
+      !(state->is_undecided && may_have_selector(socket->src_port)))
+    return state;
+  struct SocketState initial = {};
+  classify_socket(skb, socket, &initial);
+  if (!initial.attachment_id) return 0;
   if (!state)
     return bpf_sk_storage_get(&network_sockets, socket, &initial, BPF_SK_STORAGE_GET_F_CREATE);
   *state = initial;

@@ -4,10 +4,12 @@
 // Times are nanoseconds of CLOCK_BOOTTIME.
 #pragma once
 
-#include "network_hooks/linux/packet_header.h"
+#include "network_hooks/linux/bypass_table.h"
 
 // NOLINTBEGIN(modernize-avoid-c-arrays, performance-enum-size)
 enum {
+  // Increment it after a release with any change of a map or of relay_protocol.h. See pin_layout.h.
+  kLayoutVersion = 1,
   kBlockDataBytes = 128 << 10,
   kBlockRecordCount = 512,
   kMaxRecordBytes = 8 << 10,     // A longer payload has several records.
@@ -104,19 +106,20 @@ struct ServicePort {
 struct PacketTail {
   __u32 commit_number;  // As in CaptureRecord.
   __u32 end_sequence;
-  __u32 length;
-  struct FlowKey flow;
+  __u16 length;
+  __u16 client_port;
   __u8 bytes[kPacketTailBytes];
 };
 
 // Written by the guard. With all zeros, the gate is closed.
 struct ServicePolicy {
-  __u64 enforce_time_ns;   // Until then the service is only observed.
-  __u64 open_deadline_ns;  // Of the lease or of an override.
-  __u64 resume_time_ns;    // Faults up to then freeze nothing.
-  __u64 recovery_time_ns;  // Crashes up to then hold no connection.
-  __u64 sample_threshold;  // The share of sampled sessions, times 2^32.
-  __u32 is_started;        // Otherwise exempt clients wait too.
+  __u64 enforce_time_ns;         // Until then the service is only observed.
+  __u64 open_deadline_ns;        // Of the lease or of an override.
+  __u64 resume_time_ns;          // Faults up to then freeze nothing.
+  __u64 recovery_time_ns;        // Crashes up to then hold no connection.
+  __u64 connection_deadline_ns;  // Until then SYNs are queued, unless they may bypass the guard.
+  __u64 sample_threshold;        // The share of sampled sessions, times 2^32.
+  __u32 is_started;              // Otherwise exempt clients wait too.
   __u32 has_filters;
   __u32 screens_without_lease;
   __u32 awaits_sample;  // The kernel clears it when it notifies the guard of sampled input.
@@ -125,7 +128,7 @@ struct ServicePolicy {
   struct NetworkList exempt_networks;
 };
 
-// Written by the kernel.
+// Written by the kernel. All that a passing packet changes is in the first cache line.
 struct ServiceCounters {
   // For each ring, the next data position in the upper half and the next record number below.
   __u64 cursors[kRingCount];
@@ -133,9 +136,11 @@ struct ServiceCounters {
   __u64 input_packet_count;
   __u64 input_bytes;
   __u64 output_bytes;
+  __u64 bypassed_packet_count;
   __u64 would_hold_count;
   __u64 denied_count;
   __u64 backstop_drop_count;
+  __u64 lost_input_count;
   __u64 uncaptured_packet_count;
   __u64 packet_tail_count;
   __u64 freeze_time_ns;  // Of the latest fault that has sent a record to kSpareRing.
@@ -144,7 +149,16 @@ struct ServiceCounters {
 
 struct ServiceControl {
   struct ServicePolicy policy;
-  struct ServiceCounters counters __attribute__((aligned(64)));
+  __u32 handled_request_number;  // The loader writes it. See RelayRequest.
+  // The loader sets it while it queues the held packets again. Through an open gate they would all
+  // pass at once, and overflow their socket.
+  __u32 queues_datagrams;
+  struct ServiceCounters counters __attribute__((aligned(128)));
+  struct BypassTable bypass __attribute__((aligned(128)));
+  // While the guard releases held datagrams, this many new ones are queued behind them, until that
+  // time. The kernel counts it down.
+  __s64 ordered_datagram_count;
+  __u64 order_deadline_ns;
   struct PacketTail packet_tails[kPacketTailCount];
 };
 
@@ -155,5 +169,7 @@ struct ConnectionState {
   __u32 kind;
   __u32 initial_sequence;
   __u32 receive_next;
+  // While it has received nothing: the number of its first record in kHeadRing, or an earlier one.
+  __u32 head_record_number;
 };
 // NOLINTEND(modernize-avoid-c-arrays, performance-enum-size)

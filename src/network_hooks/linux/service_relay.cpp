@@ -4,28 +4,42 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <atomic>
 
-#include "network_hooks/linux/socket_table.h"
+#include "network_hooks/linux/flow_key.h"
+#include "network_hooks/linux/paced_release.h"
 #include "platform/clock.h"
 #include "platform/descriptor_transfer.h"
 #include "process_hooks/linux/kernel_abi.h"
+#include "tls_hooks/linux/tls_hooks.h"
 
 namespace tocsin {
 namespace {
 
 // One guard's scans take at most this fraction of the relay's time.
 constexpr int kScanTimeDivisor = 20;
+constexpr Duration kMinActivationInterval = std::chrono::milliseconds(500);
 constexpr int kChannelBufferBytes = 1 << 20;
 
 ByteView get_reply_bytes(std::span<const RelayReply> replies) {
   return {reinterpret_cast<const char*>(replies.data()), replies.size_bytes()};
 }
 
+SelectorKey make_selector_key(const NetworkNamespace& network, std::uint32_t protocol,
+                              const std::array<std::uint32_t, 4>& address, std::uint16_t port) {
+  SelectorKey key{network.get_cookie(), {}, port, protocol};
+  std::ranges::copy(address, key.address);
+  return key;
+}
+
 }  // namespace
 
 ServiceRelay::ServiceRelay(const KernelPrograms& programs, NamespaceCache& namespaces,
-                           ServiceMaps maps)
-    : programs_(programs), namespaces_(namespaces), maps_(std::move(maps)) {}
+                           std::shared_ptr<DescriptorStore> store, ServiceMaps maps)
+    : programs_(programs),
+      namespaces_(namespaces),
+      store_(std::move(store)),
+      maps_(std::move(maps)) {}
 
 std::uint32_t ServiceRelay::get_service_id() const {
   return maps_.record.attachment_id % kServiceIdLimit;
@@ -33,6 +47,7 @@ std::uint32_t ServiceRelay::get_service_id() const {
 
 Result<FileDescriptor> ServiceRelay::attach_guard(const NetworkAttachment& attachment) {
   channel_.reset();
+  std::atomic_ref(maps_.control->queues_datagrams).store(0);  // A loader may have died with it set.
   cgroup_directory_ = attachment.cgroup_directory;
   TOCSIN_ASSIGN_OR_RETURN(
       network, open_namespace(
@@ -40,6 +55,12 @@ Result<FileDescriptor> ServiceRelay::attach_guard(const NetworkAttachment& attac
                        ? open_own_network_namespace()
                        : FileDescriptor(fcntl(attachment.network_namespace, F_DUPFD_CLOEXEC, 0))));
   default_namespace_ = std::move(network);
+  on_activation_ = attachment.on_activation;
+  reservations_.clear();
+  for (const auto& [protocol, address, port] : attachment.activated_ports)
+    reservations_.push_back(make_selector_key(*default_namespace_, protocol, address, port));
+  if (!reservations_.empty()) TOCSIN_RETURN_IF_ERROR(add_queue(default_namespace_));
+  TOCSIN_RETURN_IF_ERROR(programs_.set_reservations(maps_.record.attachment_id, reservations_));
   TOCSIN_RETURN_IF_ERROR(scan_health_ = scan_sockets());
   std::array<int, 2> ends{};
   if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_NONBLOCK | SOCK_CLOEXEC, 0, ends.data()) != 0)
@@ -50,15 +71,18 @@ Result<FileDescriptor> ServiceRelay::attach_guard(const NetworkAttachment& attac
   return FileDescriptor(ends[1]);
 }
 
-bool ServiceRelay::handle_requests() {
-  std::array<RelayRequest, kMaxRelayBatchCount> requests;
-  const ssize_t length = recv(channel_.get(), requests.data(), sizeof(requests), MSG_DONTWAIT);
+bool ServiceRelay::handle_requests(std::span<char> buffer) {
+  const ssize_t length = recv(channel_.get(), buffer.data(), buffer.size(), MSG_DONTWAIT);
   if (length <= 0) return length < 0 && errno == EAGAIN;
   std::vector<RelayReply> replies;
-  for (const RelayRequest& request :
-       std::span(requests).first(static_cast<std::size_t>(length) / sizeof(RelayRequest)))
-    handle_request(request, replies);
-  send_verdicts();
+  RelayRequest request;
+  for (ByteView message(buffer.data(), length); message.size() >= sizeof(request);) {
+    std::memcpy(&request, message.data(), sizeof(request));
+    message.remove_prefix(sizeof(request));
+    request.has_packet() ? handle_packet_request(request, std::exchange(message, {}))
+                         : handle_request(request, replies);
+  }
+  confirm_request(request);
   if (!replies.empty())
     std::ignore = send_some_with_descriptors(channel_.get(), get_reply_bytes(replies), {});
   scan_if_due();
@@ -67,7 +91,9 @@ bool ServiceRelay::handle_requests() {
 
 void ServiceRelay::handle_request(const RelayRequest& request, std::vector<RelayReply>& replies) {
   using Type = RelayRequest::Type;
-  if (request.type == Type::Start) return start_guard(request.id);
+  if (request.type == Type::Start || request.type == Type::ScanSockets) send_tls_secrets();
+  if (request.type == Type::Start) return start_guard(request);
+  if (request.type == Type::Activate) return activate_service(request.flow.service_port);
   is_scan_requested_ |= request.type == Type::ScanSockets;
   const auto entry = queues_.find(request.namespace_cookie);
   if (entry == queues_.end()) return;
@@ -84,31 +110,69 @@ void ServiceRelay::handle_request(const RelayRequest& request, std::vector<Relay
       programs_.get_query_program(), maps_.record.attachment_id, request.flow, interface_index);
   if (request.type == Type::QueryConnection) {
     replies.push_back({RelayReply::Type::Connection, 0, request.namespace_cookie, request.id,
-                       request.flow, state});
+                       kLayoutVersion, request.flow, state});
   } else if (state.kind != kNoConnection) {
     destroy_tcp_connection(network->get_diagnostics_socket(), request.flow, interface_index);
   }
 }
 
-void ServiceRelay::send_verdicts() {
-  for (auto& [cookie, queue] : queues_) queue.packets.send_verdicts();
+void ServiceRelay::handle_packet_request(const RelayRequest& request, ByteView packet) {
+  const auto entry = queues_.find(request.namespace_cookie);
+  if (entry == queues_.end()) return;
+  auto& [network, packets] = entry->second;
+  const std::optional<PacketHeader> header = parse_input_packet(packet, packet.size());
+  const bool is_own =
+      header && programs_.select_service(make_selector_key(
+                    *network, header->protocol, std::to_array(header->flow.service_address),
+                    header->flow.service_port)) == maps_.record.attachment_id;
+  if (request.type == RelayRequest::Type::AcceptReplacement) {
+    const auto packet_id = static_cast<std::uint32_t>(request.id);
+    if (!is_own || packet.size() > kQueueCopyBytes) return packets.drop_packet(packet_id);
+    return packets.accept_packet(packet_id, maps_.record.verdict_mark, packet);
+  }
+  const std::uint32_t mark =
+      request.type == RelayRequest::Type::InjectAcceptedDatagram ? maps_.record.verdict_mark : 0;
+  packets.send_verdicts();  // They precede it.
+  if (!is_own || header->protocol != kIpProtocolUdp ||
+      !network->inject_packet(packet, header->flow, request.interface_index, mark))
+    ++std::atomic_ref(maps_.control->counters.lost_input_count);
 }
 
-void ServiceRelay::start_guard(std::uint64_t request_id) {
-  send_verdicts();
-  send_reply({RelayReply::Type::Memory, maps_.record.main_block_count, 0, request_id},
+void ServiceRelay::confirm_request(const RelayRequest& request) {
+  for (auto& [cookie, queue] : queues_) queue.packets.send_verdicts();
+  std::atomic_ref(maps_.control->handled_request_number).store(request.number);
+}
+
+void ServiceRelay::activate_service(std::uint16_t port) {
+  const TimePoint current_time = get_current_time();
+  if (!on_activation_ || current_time < next_activation_time_ ||
+      std::ranges::count(reservations_, port, &SelectorKey::port) == 0)
+    return;
+  next_activation_time_ = current_time + kMinActivationInterval;
+  on_activation_();
+}
+
+void ServiceRelay::start_guard(const RelayRequest& request) {
+  confirm_request(request);  // Before the guard can read the number of an earlier one.
+  std::atomic_ref(maps_.control->queues_datagrams).store(1);
+  for (auto& [cookie, queue] : queues_) queue.packets.repeat_all_packets();
+  std::atomic_ref(maps_.control->queues_datagrams).store(0);
+  send_reply({RelayReply::Type::Memory, maps_.record.main_block_count, 0, request.id},
              std::array{maps_.memory.get()});
-  for (auto& [cookie, queue] : queues_) {
-    queue.packets.repeat_all_packets();
-    send_queue(queue);
-  }
+  for (const auto& [cookie, queue] : queues_) send_queue(queue);
   reported_error_.clear();
+}
+
+void ServiceRelay::send_tls_secrets() const {
+  const FileDescriptor table =
+      tls_hooks::open_secret_table(programs_.get_pin_directory(), get_service_id());
+  if (table.is_valid()) send_reply({RelayReply::Type::TlsSecrets}, std::array{table.get()});
 }
 
 void ServiceRelay::send_queue(const Queue& queue) const {
   const Result<FileDescriptor> diagnostics = queue.network->open_diagnostics_socket();
   if (!diagnostics) return;
-  send_reply({RelayReply::Type::Queue, 0, queue.network->get_cookie()},
+  send_reply({RelayReply::Type::Queue, 0, queue.network->get_cookie(), queue.packets.get_id()},
              std::array{queue.packets.get_socket(), diagnostics->get()});
 }
 
@@ -131,6 +195,26 @@ void ServiceRelay::check_health(const Result<>& hook_health) {
   send_reply(reply);
 }
 
+ProcessScan ServiceRelay::scan_own_processes() const {
+  return scan_processes(cgroup_directory_, [this](std::uint64_t cgroup_id) {
+    const std::uint32_t service_id = programs_.find_cgroup_service(cgroup_id);
+    return service_id != 0 && service_id != get_service_id();
+  });
+}
+
+void ServiceRelay::release_held_input() {
+  for (auto& [cookie, queue] : queues_) {
+    const Result<QueueUsage> usage = queue.network->read_queue_usage(queue.packets);
+    if (!usage || usage->packet_count == 0) continue;
+    const Result<FileDescriptor> diagnostics = queue.network->open_diagnostics_socket();
+    if (!diagnostics) continue;
+    auto sockets = list_server_sockets(diagnostics->get()).value_or(std::vector<SocketEntry>());
+    const ProcessScan scan = scan_own_processes();
+    std::erase_if(sockets, [&](const auto& entry) { return !scan.sockets.contains(entry.inode); });
+    release_packets(queue.packets, *usage, diagnostics->get(), sockets);
+  }
+}
+
 void ServiceRelay::scan_if_due() {
   if (!is_scan_requested_) return;
   const TimePoint start_time = get_current_time();
@@ -143,33 +227,39 @@ void ServiceRelay::scan_if_due() {
 // The service has a queue in the namespace of each of its processes and server sockets. While it
 // has no process, it keeps them.
 Result<> ServiceRelay::scan_sockets() {
-  ProcessScan scan = scan_processes(cgroup_directory_, [this](std::uint64_t cgroup_id) {
-    const std::uint32_t service_id = programs_.find_cgroup_service(cgroup_id);
-    return service_id != 0 && service_id != get_service_id();
-  });
+  ProcessScan scan = scan_own_processes();
   if (scan.network_namespaces.empty())
     return queues_.empty() ? add_queue(default_namespace_) : Result<>();
-  std::map<std::uint64_t, std::shared_ptr<NetworkNamespace>> networks;
+  std::set<std::uint64_t> cookies;
   for (auto& [inode, file] : scan.network_namespaces) {
     TOCSIN_ASSIGN_OR_RETURN(network, open_namespace(std::move(file)));
     TOCSIN_RETURN_IF_ERROR(add_queue(network));
     TOCSIN_RETURN_IF_ERROR(register_sockets(*network, scan));
-    networks[network->get_cookie()] = network;
+    cookies.insert(network->get_cookie());
   }
   // A service with a private network can have activated sockets of the host.
-  if (!networks.contains(default_namespace_->get_cookie())) {
+  if (!cookies.contains(default_namespace_->get_cookie())) {
     TOCSIN_ASSIGN_OR_RETURN(has_socket, register_sockets(*default_namespace_, scan));
-    if (has_socket) {
+    if (has_socket || !reservations_.empty()) {
       TOCSIN_RETURN_IF_ERROR(add_queue(default_namespace_));
-      networks[default_namespace_->get_cookie()] = default_namespace_;
+      cookies.insert(default_namespace_->get_cookie());
     }
   }
-  std::erase_if(queues_, [&](const auto& entry) {
-    if (networks.contains(entry.first)) return false;
-    send_reply({RelayReply::Type::QueueRemoved, 0, entry.first});
-    return true;
-  });
+  remove_queues(cookies);
   return {};
+}
+
+void ServiceRelay::remove_queues(const std::set<std::uint64_t>& kept_cookies) {
+  for (auto entry = queues_.begin(); entry != queues_.end();) {
+    if (kept_cookies.contains(entry->first)) {
+      ++entry;
+      continue;
+    }
+    entry->second.packets.accept_all_packets();
+    entry->second.packets.unbind_socket();
+    send_reply({RelayReply::Type::QueueRemoved, 0, entry->first});
+    entry = queues_.erase(entry);
+  }
 }
 
 Result<std::shared_ptr<NetworkNamespace>> ServiceRelay::open_namespace(FileDescriptor file) const {
@@ -197,10 +287,8 @@ Result<bool> ServiceRelay::register_sockets(const NetworkNamespace& network,
   for (const SocketEntry& entry : servers) {
     if (claim_if_foreign(entry) && entry.protocol == kIpProtocolTcp)
       claimed_ports.insert(entry.port);
-    SelectorKey key{network.get_cookie(), {}, entry.port, entry.protocol};
-    std::ranges::copy(entry.address, key.address);
-    programs_.add_selector(key, attachment_id);
   }
+  TOCSIN_RETURN_IF_ERROR(add_selectors(network, servers));
   // Only the later connections of a claimed listener inherit its state.
   if (!claimed_ports.empty()) {
     TOCSIN_ASSIGN_OR_RETURN(connections, list_tcp_connections(network.get_diagnostics_socket()));
@@ -211,10 +299,31 @@ Result<bool> ServiceRelay::register_sockets(const NetworkNamespace& network,
   return !servers.empty();
 }
 
+// A socket may have closed since it was listed, and another program may have bound its address.
+// The second list shows a closure before the pending selector, and the bind hook sees a later one.
+Result<> ServiceRelay::add_selectors(const NetworkNamespace& network,
+                                     std::vector<SocketEntry> servers) const {
+  const auto make_key = [&](const SocketEntry& entry) {
+    return make_selector_key(network, entry.protocol, entry.address, entry.port);
+  };
+  std::erase_if(servers, [&](const auto& entry) {
+    return !programs_.add_pending_selector(make_key(entry), maps_.record.attachment_id);
+  });
+  if (servers.empty()) return {};
+  TOCSIN_ASSIGN_OR_RETURN(entries, list_server_sockets(network.get_diagnostics_socket()));
+  std::set<std::uint64_t> inodes;
+  for (const SocketEntry& entry : entries) inodes.insert(entry.inode);
+  for (const SocketEntry& entry : servers) {
+    if (inodes.contains(entry.inode))
+      programs_.settle_selector(make_key(entry), maps_.record.attachment_id);
+  }
+  return {};
+}
+
 Result<> ServiceRelay::add_queue(const std::shared_ptr<NetworkNamespace>& network) {
   if (queues_.contains(network->get_cookie())) return {};
-  TOCSIN_ASSIGN_OR_RETURN(packets,
-                          network->add_queue(get_service_id(), programs_.get_match_programs()));
+  TOCSIN_ASSIGN_OR_RETURN(
+      packets, network->add_queue(get_service_id(), programs_.get_match_programs(), store_));
   send_queue(
       queues_.emplace(network->get_cookie(), Queue{network, std::move(packets)}).first->second);
   return {};

@@ -8,6 +8,7 @@
 #include "network_hooks/linux/network_namespace.h"
 #include "network_hooks/linux/process_scan.h"
 #include "network_hooks/linux/relay_protocol.h"
+#include "network_hooks/linux/socket_table.h"
 
 namespace tocsin {
 
@@ -18,12 +19,18 @@ using NamespaceCache = std::map<std::uint64_t, std::weak_ptr<NetworkNamespace>>;
 // service's packets and connections, and no request blocks. Not thread-safe.
 class ServiceRelay {
  public:
-  ServiceRelay(const KernelPrograms& programs, NamespaceCache& namespaces, ServiceMaps maps);
+  ServiceRelay(const KernelPrograms& programs, NamespaceCache& namespaces,
+               std::shared_ptr<DescriptorStore> store, ServiceMaps maps);
 
   // Finds the service's sockets, and returns the guard's end of a new channel.
   [[nodiscard]] Result<FileDescriptor> attach_guard(const NetworkAttachment& attachment);
-  // Handles one message. Returns false once the guard's end has closed.
-  [[nodiscard]] bool handle_requests();
+  // Handles one message. Returns false once the guard's end has closed. `buffer` has
+  // kMaxRelayMessageBytes.
+  [[nodiscard]] bool handle_requests(std::span<char> buffer);
+  // For a detached service. It can block for seconds, and uses nothing that other relays share.
+  void release_held_input();
+  // The packets in the queues of other namespaces flow.
+  void remove_queues(const std::set<std::uint64_t>& kept_cookies);
   void close_channel() { channel_.reset(); }
   void report_sample() const { send_reply({RelayReply::Type::Sample}); }
   // Runs a postponed scan, and reports any change of health.
@@ -39,26 +46,37 @@ class ServiceRelay {
 
   [[nodiscard]] std::uint32_t get_service_id() const;
   void handle_request(const RelayRequest& request, std::vector<RelayReply>& replies);
-  void start_guard(std::uint64_t request_id);
+  void handle_packet_request(const RelayRequest& request, ByteView packet);
+  void activate_service(std::uint16_t port);
+  void start_guard(const RelayRequest& request);
+  void send_tls_secrets() const;
   void send_queue(const Queue& queue) const;
   void send_reply(const RelayReply& reply, std::span<const int> descriptors = {}) const;
-  void send_verdicts();
+  // Sends the verdicts up to that request.
+  void confirm_request(const RelayRequest& request);
 
+  [[nodiscard]] ProcessScan scan_own_processes() const;
   void scan_if_due();
   [[nodiscard]] Result<> scan_sockets();
   [[nodiscard]] Result<std::shared_ptr<NetworkNamespace>> open_namespace(FileDescriptor file) const;
   // Returns whether the service has a server socket there.
   [[nodiscard]] Result<bool> register_sockets(const NetworkNamespace& network,
                                               const ProcessScan& scan) const;
+  [[nodiscard]] Result<> add_selectors(const NetworkNamespace& network,
+                                       std::vector<SocketEntry> servers) const;
   [[nodiscard]] Result<> add_queue(const std::shared_ptr<NetworkNamespace>& network);
 
   const KernelPrograms& programs_;
   NamespaceCache& namespaces_;
+  std::shared_ptr<DescriptorStore> store_;
   ServiceMaps maps_;
   Path cgroup_directory_;
   std::shared_ptr<NetworkNamespace> default_namespace_;
   std::map<std::uint64_t, Queue> queues_;  // By namespace cookie.
   FileDescriptor channel_;
+  std::vector<SelectorKey> reservations_;
+  std::function<void()> on_activation_;
+  TimePoint next_activation_time_;
   bool is_scan_requested_ = false;
   TimePoint next_scan_time_;
   Result<> scan_health_;

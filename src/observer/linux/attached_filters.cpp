@@ -1,5 +1,7 @@
 #include "observer/linux/attached_filters.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 
 #include "observer/linux/cgroup_processes.h"
@@ -83,6 +85,8 @@ AttachedFilters::AttachedFilters(Path cgroup_directory, ModuleHolds holds,
 }
 
 void AttachedFilters::set_filters(FilterUpdate update) {
+  // An update follows a proof, and the service is unprotected or stopped until it is complete.
+  if (!update.filters.filters.empty() && !boost_) boost_.emplace(gettid());
   if (update.keeps_other_filters && update_) update.filters.filters.merge(update_->filters.filters);
   update_ = std::move(update);
   last_report_ = {};  // A new agent may repeat an update_id.
@@ -115,6 +119,7 @@ void AttachedFilters::apply_change(const std::function<void(LiveFilters&)>& chan
     known_ids.merge(new_ids);
   }
   update_held_processes(holds_.list_held_processes());
+  if (!is_scan_needed_) next_audit_time_ = get_current_time() + kAuditInterval;
 }
 
 std::set<int> AttachedFilters::find_checked_processes(const std::set<int>& excluded_ids) {
@@ -193,6 +198,7 @@ void AttachedFilters::report_progress() {
     return;
   last_report_ = std::move(report);
   report_event_(last_report_);
+  boost_.reset();
 }
 
 }  // namespace tocsin

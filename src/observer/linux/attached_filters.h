@@ -6,6 +6,7 @@
 #include "observer/linux/observer_process.h"
 #include "observer/linux/service_tracer.h"
 #include "process_hooks/linux/kernel_abi.h"
+#include "resources/priority_boost.h"
 
 namespace tocsin {
 
@@ -57,6 +58,7 @@ class AttachedFilters {
   std::string hold_failure_;
   FilterReport enforcer_report_;
   FilterReport last_report_;
+  std::optional<PriorityBoost> boost_;  // Until the latest update has been reported.
   bool is_scan_needed_ = false;
   TimePoint next_audit_time_;
 };

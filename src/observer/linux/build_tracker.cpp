@@ -2,8 +2,10 @@
 
 #include <sys/stat.h>
 
+#include "observer/linux/service_root.h"
 #include "platform/clock.h"
 #include "sandbox/linux/confinement/replica_root.h"
+#include "sandbox/linux/spec/file_classification.h"
 #include "sandbox/linux/spec/host_paths.h"
 
 namespace tocsin {
@@ -23,8 +25,8 @@ bool has_same_ports(const std::vector<BackendRoute>& first,
 
 // A new file in a directory of /etc may be one that the configuration includes. Of any other
 // directory only the identity counts.
-FileMetadata read_version(const std::string& path) {
-  const FileMetadata metadata = read_file_metadata(path);
+FileMetadata read_version(const Path& root, const std::string& path) {
+  const FileMetadata metadata = read_file_metadata(root / Path(path).relative_path());
   if (!S_ISDIR(metadata.mode) || path.starts_with("/etc/")) return metadata;
   return {metadata.device, metadata.inode};
 }
@@ -66,7 +68,7 @@ BuildTracker::Change BuildTracker::find_change(const Launch& launch, Cause cause
   Change change = Change::None;
   if (cause == Cause::Scan) return change;
   for (const auto& [path, version] : disk_versions_) {
-    const FileMetadata current_version = read_version(path);
+    const FileMetadata current_version = read_version(root_, path);
     if (current_version == version) continue;
     const auto file = kept_files_.find(path);
     const FileRole role = file != kept_files_.end() ? file->second.role : FileRole::Configuration;
@@ -98,7 +100,9 @@ bool BuildTracker::have_ports_changed(const ServerSnapshot& server) {
 std::map<std::string, ReplicaFile> BuildTracker::open_new_code(const ServerSnapshot& server) {
   std::map<std::string, ReplicaFile> files;
   std::set<std::pair<std::uint64_t, std::uint64_t>> data_inodes;
-  for (const auto& [path, link] : server.mapped_code) {
+  const Path prefix = find_root_prefix(server.process_id);
+  for (const auto& [mapped_path, link] : server.mapped_code) {
+    const std::string path = remove_root_prefix(mapped_path, prefix);
     const FileMetadata metadata = read_file_metadata(link);
     const auto is_mapped_file = [&](const auto& entry) {
       const ReplicaFile& file = entry.second;
@@ -113,7 +117,7 @@ std::map<std::string, ReplicaFile> BuildTracker::open_new_code(const ServerSnaps
     if (!file || !is_elf_file(file->get())) continue;
     if (is_known || path == server.launch.command.program ||
         (!data_inodes_.contains({metadata.device, metadata.inode}) &&
-         is_installed_file(file->get(), server.launch.user_id, installation_time_ns_))) {
+         is_installed_file(file->get(), server.launch.user_id, deployment_time_ns_))) {
       files[path] = {FileRole::Code, (metadata.mode & 0111) != 0,
                      std::make_shared<const FileDescriptor>(std::move(*file))};
     } else {
@@ -135,7 +139,10 @@ ReplicaSpec BuildTracker::describe_server(const ServerSnapshot& server) const {
                    .user_id = launch.user_id,
                    .group_id = launch.group_id,
                    .files = kept_files_,
+                   .has_own_root = root_ != "/",
+                   .activated_sockets = launch.activated_sockets,
                    .settings = settings_.replica};
+  std::ranges::copy(server.listed_files, std::back_inserter(spec.settings.files));
   std::vector<PrivateListener>& extra_listeners = spec.settings.extra_listeners;
   extra_listeners.resize(server.listeners.size() - 1);
   for (std::size_t index = 0; index < extra_listeners.size(); ++index) {
@@ -147,6 +154,7 @@ ReplicaSpec BuildTracker::describe_server(const ServerSnapshot& server) const {
 }
 
 void BuildTracker::follow_server(const ServerSnapshot& server, Cause cause) {
+  root_ = find_service_root(server.process_id);
   if (!recording_) cause = std::max(cause, std::exchange(deferred_cause_, Cause::Scan));
   const auto accept_files_of_start = [&] {
     installation_time_ns_ = get_unix_time_ns() - (get_current_time() - server.start_time).count();
@@ -155,6 +163,16 @@ void BuildTracker::follow_server(const ServerSnapshot& server, Cause cause) {
   if (cause == Cause::Start) accept_files_of_start();
   const Change change = find_change(server.launch, cause);
   if (cause == Cause::RestartAfterCrash && change == Change::Build) accept_files_of_start();
+  if (change == Change::Build) deployment_time_ns_ = installation_time_ns_;
+  // A start may load plug-ins that are new since the last one.
+  const bool has_new_code =
+      cause == Cause::Start && std::ranges::any_of(server.mapped_code, [&](const auto& entry) {
+        const auto file = open_regular_file(entry.second);
+        return file && !kept_files_.contains(entry.first) &&
+               !is_installed_file(file->get(), server.launch.user_id, deployment_time_ns_) &&
+               is_installed_file(file->get(), server.launch.user_id, installation_time_ns_);
+      });
+  if (has_new_code) build_.reset();
   const bool is_outdated =
       have_ports_changed(server) || change != Change::None || has_new_settings_;
   // A recording runs to its end, so that a service that keeps crashing gets a build too.
@@ -185,14 +203,15 @@ void BuildTracker::follow_server(const ServerSnapshot& server, Cause cause) {
   launch_ = server.launch;
   listeners_ = server.listeners;
   has_new_settings_ = false;
-  start_recording(describe_server(server), server.process_id);
+  start_recording(describe_server(server), server);
 }
 
-void BuildTracker::start_recording(ReplicaSpec spec, int server_id) {
-  auto recorder = SpecRecorder::start(
-      spec, {server_id,
-             agent_identity_,
-             {settings_.private_paths, installation_time_ns_, settings_.service_port == 0}});
+void BuildTracker::start_recording(ReplicaSpec spec, const ServerSnapshot& server) {
+  auto recorder = SpecRecorder::start(spec, {server.process_id,
+                                             agent_identity_,
+                                             {settings_.private_paths, installation_time_ns_,
+                                              deployment_time_ns_, settings_.service_port == 0},
+                                             server.identity});
   if (!recorder) spec.setup_error = recorder.error().message;
   recording_.emplace(
       Recording{std::move(spec), std::nullopt, get_unix_time_ns() - kFileTimeResolution.count()});
@@ -219,17 +238,19 @@ void BuildTracker::finish_recording() {
   }
   for (const std::string& path : list_source_paths(spec)) {
     // The recorder may have read an earlier version of a file that is newer than its start.
-    const FileMetadata metadata = read_version(path);
+    const FileMetadata metadata = read_version(root_, path);
     disk_versions_.try_emplace(
         path, metadata.change_time_ns < recording->start_time_ns ? metadata : FileMetadata());
   }
   auto build = std::make_shared<Build>();
   const std::vector<PrivateListener> replica_listeners = list_replica_listeners(spec);
-  for (const BackendRoute& route : listeners_) {
-    const bool is_open =
-        std::ranges::any_of(replica_listeners, [&](const PrivateListener& listener) {
-          return get_port(route) == std::pair(listener.protocol, listener.port);
+  for (BackendRoute route : listeners_) {
+    const auto replica_listener =
+        std::ranges::find(replica_listeners, get_port(route), [](const PrivateListener& listener) {
+          return std::pair(listener.protocol, listener.port);
         });
+    const bool is_open = replica_listener != replica_listeners.end();
+    route.uses_tls = is_open && replica_listener->uses_tls;
     if (is_open) build->listeners.push_back(route);
     if (!is_open)
       build->unprotected_ports.push_back(

@@ -16,6 +16,8 @@ struct ServerSnapshot {
   Launch launch;
   std::vector<BackendRoute> listeners;      // Those of select_listeners.
   std::map<std::string, Path> mapped_code;  // See list_mapped_code.
+  std::optional<UserIdentity> identity{};   // See RecorderOptions.
+  std::vector<std::string> listed_files{};  // Added to replica.files, so that replicas run them.
 };
 
 // Keeps the ReplicaSpec and the build ID of an attached service equal to what it runs. A recording
@@ -65,11 +67,12 @@ class BuildTracker {
   [[nodiscard]] std::map<std::string, ReplicaFile> open_new_code(const ServerSnapshot& server);
   [[nodiscard]] Change find_change(const Launch& launch, Cause cause) const;
   [[nodiscard]] bool have_ports_changed(const ServerSnapshot& server);
-  void start_recording(ReplicaSpec spec, int server_id);
+  void start_recording(ReplicaSpec spec, const ServerSnapshot& server);
 
   UserIdentity agent_identity_;
   SupervisorSettings settings_;
   BuildHasher hasher_;
+  Path root_ = "/";  // See find_service_root.
   std::optional<Recording> recording_;
   std::shared_ptr<const Build> build_;
   std::optional<Launch> launch_;         // Of the latest recording.
@@ -85,7 +88,8 @@ class BuildTracker {
   bool has_new_settings_ = false;
   // Unix time. A crash does not advance it, because a client can cause one.
   std::int64_t installation_time_ns_ = 0;
-  TimePoint retry_time_;  // After a recording that has failed.
+  std::int64_t deployment_time_ns_ = 0;  // See ReplicaSpecBuilder::set_deployment_time.
+  TimePoint retry_time_;                 // After a recording that has failed.
 };
 
 }  // namespace tocsin

@@ -1,5 +1,7 @@
 #include "observer/linux/cgroup_processes.h"
 
+#include <sys/stat.h>
+
 #include "common/text.h"
 
 namespace tocsin {
@@ -10,6 +12,11 @@ std::vector<int> list_cgroup_processes(const Path& directory) {
        split_words(read_file(directory / "cgroup.procs").value_or(""), "\n")) {
     if (const int process_id = std::stoi(line); process_id != 0) process_ids.push_back(process_id);
   }
+  // Each child cgroup adds a link to its parent. Listing the control files costs ten times as much.
+  constexpr nlink_t kLeafLinkCount = 2;
+  struct stat status {};
+  if (stat(directory.c_str(), &status) == 0 && status.st_nlink == kLeafLinkCount)
+    return process_ids;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(directory, error);
        !error && entry != std::filesystem::directory_iterator(); entry.increment(error)) {

@@ -49,20 +49,28 @@ void set_exec_breakpoints(int task_id, bool is_enabled) {
   }
 }
 
-bool enter_exec_call(const TaskEvent& event) {
+std::optional<Registers> read_breakpoint_registers(const TaskEvent& event) {
   if (event.kind != TaskEventKind::Signal || event.value != SIGTRAP ||
       read_signal_info(event.task_id).code != SI_KERNEL) {
-    return false;
+    return std::nullopt;
   }
-  std::optional<Registers> registers = read_registers(event.task_id);
+  return read_registers(event.task_id);
+}
+
+void enter_call(int task_id, Registers registers, std::uint64_t number, std::uint64_t end_address) {
+  registers.rip = end_address;
+  registers.orig_rax = number;
+  registers.rax = static_cast<std::uint64_t>(kRestartResult);
+  write_registers(task_id, registers);
+}
+
+bool enter_exec_call(const TaskEvent& event) {
+  const std::optional<Registers> registers = read_breakpoint_registers(event);
   for (const std::uint32_t number : kExecNumbers) {
     const Bytes call = encode_call(number);
     if (!registers || read_task_memory(event.task_id, registers->rip, call.size()) != call)
       continue;
-    registers->rip += call.size();
-    registers->orig_rax = number;
-    registers->rax = static_cast<std::uint64_t>(kRestartResult);
-    write_registers(event.task_id, *registers);
+    enter_call(event.task_id, *registers, number, registers->rip + call.size());
     return true;
   }
   return false;

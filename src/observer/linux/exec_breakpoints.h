@@ -15,6 +15,11 @@ void set_exec_breakpoints(int task_id, bool is_enabled);
 // Resuming it without a signal then makes the call, unless skip_syscall precedes that.
 [[nodiscard]] bool enter_exec_call(const TaskEvent& event);
 
+// Returns the registers if `event` is the trap of an int3 instruction.
+[[nodiscard]] std::optional<Registers> read_breakpoint_registers(const TaskEvent& event);
+// Gives a task at such a trap the registers of a Seccomp stop, whose `syscall` ends at end_address.
+void enter_call(int task_id, Registers registers, std::uint64_t number, std::uint64_t end_address);
+
 // For a task at its NewVforkTask event: whether the child's execve may pass no breakpoint, because
 // the runtime makes its own system calls, as Go's does.
 [[nodiscard]] bool may_bypass_exec_breakpoints(int task_id);

@@ -6,11 +6,12 @@
 #include <cstring>
 #include <set>
 
+#include "observer/linux/service_root.h"
 #include "observer/linux/unit_command.h"
 #include "platform/linux/process/procfs.h"
 #include "platform/linux/process/ptrace.h"
+#include "sandbox/linux/confinement/socket_activation.h"
 #include "sandbox/linux/spec/host_paths.h"
-#include "sandbox/linux/spec/replica_spec.h"
 
 namespace tocsin {
 namespace {
@@ -18,10 +19,8 @@ namespace {
 constexpr std::size_t kMaxStringCount = 4096;
 constexpr std::size_t kMaxStringBytes = 128 << 10;  // MAX_ARG_STRLEN.
 constexpr std::size_t kMaxArgumentsBytes = 2 << 20;
-constexpr const char* kDefaultPath =
-    "PATH=/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
 constexpr std::array kRunVariables = {
-    "INVOCATION_ID=", "JOURNAL_STREAM=", "SYSTEMD_EXEC_PID=", "WATCHDOG_PID="};
+    "INVOCATION_ID=", "LISTEN_PID=", "JOURNAL_STREAM=", "SYSTEMD_EXEC_PID=", "WATCHDOG_PID="};
 
 std::vector<std::string> split_strings(std::string_view text) {
   std::vector<std::string> strings;
@@ -124,7 +123,8 @@ bool is_same_program(const Path& path, const Path& executable) {
 
 // A server may have left the directory to which its relative arguments refer. Returns the first
 // candidate in which most of them exist.
-std::string choose_working_directory(const Launch& launch, const std::string& current_directory) {
+std::string choose_working_directory(const Launch& launch, const std::string& current_directory,
+                                     const Path& root) {
   std::vector<std::string> candidates = {current_directory, launch.working_directory};
   for (const std::string& variable : launch.command.environment) {
     if (variable.starts_with("PWD=")) candidates.push_back(variable.substr(std::strlen("PWD=")));
@@ -133,12 +133,16 @@ std::string choose_working_directory(const Launch& launch, const std::string& cu
   int best_count = -1;
   for (const std::string& candidate : candidates) {
     std::error_code error;
-    const Path directory = std::filesystem::canonical(candidate, error);
-    if (error || !candidate.starts_with('/')) continue;
+    // Another root's symlinks cannot be followed from here.
+    const Path directory = root == "/" ? std::filesystem::canonical(candidate, error)
+                                       : Path(candidate).lexically_normal();
+    if (error || !candidate.starts_with('/') ||
+        !std::filesystem::is_directory(root / directory.relative_path(), error))
+      continue;
     int count = 0;
     for (const std::string& argument : launch.command.arguments) {
       for (const std::string& word : split_argument(argument))
-        count += std::filesystem::exists(directory / word, error) ? 1 : 0;
+        count += std::filesystem::exists(root / (directory / word).relative_path(), error) ? 1 : 0;
     }
     if (count > best_count) std::tie(best_directory, best_count) = std::pair(directory, count);
   }
@@ -150,6 +154,15 @@ std::string choose_working_directory(const Launch& launch, const std::string& cu
 std::vector<std::string> get_exec_arguments(const ExecEvent& event) {
   const std::string strings(event.strings, event.arguments_bytes);
   return split_strings(strings.ends_with('\0') ? strings : strings + '\0');
+}
+
+std::string get_invocation_id(const ExecEvent& event) {
+  constexpr std::string_view kPrefix = "INVOCATION_ID=";
+  for (const std::string& variable :
+       split_strings({event.strings + event.arguments_bytes, event.environment_bytes})) {
+    if (variable.starts_with(kPrefix)) return variable.substr(kPrefix.size());
+  }
+  return {};
 }
 
 void LaunchHistory::record_exec(const ExecEvent& event) {
@@ -179,7 +192,10 @@ Launch LaunchHistory::recover_launch(const ServiceProcess& process,
     environment = read_task_strings(task_id, "environ");
     return launch;
   }
-  const Result<UnitCommand> unit = unit_.empty() ? make_error("no unit") : read_unit_command(unit_);
+  Result<UnitCommand> unit = unit_.empty() ? make_error("no unit") : read_unit_command(unit_);
+  if (unit && find_service_root(task_id) != "/" &&
+      Path(unit->program).filename() != Path(executable).filename())
+    unit = make_error("the unit runs a container manager");
   // The path that execve received. A program can act on its name, and no title reaches it.
   const std::string path =
       read_task_string(task_id, stack.auxiliary_values[AT_EXECFN], kMaxStringBytes);
@@ -193,7 +209,7 @@ Launch LaunchHistory::recover_launch(const ServiceProcess& process,
   } else {
     arguments = parse_title(process, stack, path);
   }
-  environment = {kDefaultPath};
+  environment = {kDefaultUnitPath};
   if (unit) launch.working_directory = unit->working_directory;
   for (const std::string& variable : unit ? unit->environment : std::vector<std::string>())
     set_variable(environment, variable);
@@ -204,7 +220,8 @@ Launch LaunchHistory::recover_launch(const ServiceProcess& process,
 }
 
 Result<Launch> LaunchHistory::find_launch(const ServiceProcess& process) const {
-  const std::string executable = read_task_link(process.task_id, "exe");
+  const Path prefix = find_root_prefix(process.task_id);
+  const std::string executable = remove_root_prefix(read_task_link(process.task_id, "exe"), prefix);
   const auto observed = std::ranges::find_if(
       launches_, [&](const auto& entry) { return entry.first == process.arguments_address; });
   Launch launch =
@@ -214,14 +231,18 @@ Result<Launch> LaunchHistory::find_launch(const ServiceProcess& process) const {
   // Everything was read from a living process if this last link was.
   if (executable.empty() || current_directory.empty() || launch.command.arguments.empty())
     return make_error("cannot read the command of pid={}", process.process_id);
-  launch.working_directory = choose_working_directory(launch, current_directory);
+  launch.working_directory = remove_root_prefix(launch.working_directory, prefix);
+  launch.working_directory = choose_working_directory(
+      launch, remove_root_prefix(current_directory, prefix), find_service_root(process.task_id));
   std::vector<std::string>& environment = launch.command.environment;
   std::erase_if(environment, [](const std::string& variable) {
     return variable.find('=') == std::string::npos ||
            std::ranges::any_of(kRunVariables,
                                [&](const char* name) { return variable.starts_with(name); });
   });
-  remove_descriptor_variables(environment);
+  launch.activated_sockets =
+      read_activated_sockets(process.task_id, process.process_id, environment);
+  if (launch.activated_sockets.empty()) remove_descriptor_variables(environment);
   set_variable(environment, kLiteralCommandVariable);
   return launch;
 }

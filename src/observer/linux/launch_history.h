@@ -7,6 +7,7 @@
 #include "observer/linux/process_scan.h"
 #include "platform/linux/process/process_control.h"
 #include "process_hooks/linux/kernel_abi.h"
+#include "sandbox/linux/spec/replica_spec.h"
 
 namespace tocsin {
 
@@ -16,11 +17,14 @@ struct Launch {
   std::string working_directory;
   std::uint32_t user_id = 0;  // At the execve. The process can forge them, so they grant nothing.
   std::uint32_t group_id = 0;
+  std::vector<ActivatedSocket> activated_sockets{};
 
   bool operator==(const Launch&) const = default;
 };
 
 [[nodiscard]] std::vector<std::string> get_exec_arguments(const ExecEvent& event);
+// systemd gives each run of a unit its own. Empty if the environment has none.
+[[nodiscard]] std::string get_invocation_id(const ExecEvent& event);
 
 // Finds the launch of a running process. Servers such as Redis and nginx overwrite their arguments
 // and environment with a title, so the first of these sources that is complete counts:

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <set>
 
 namespace tocsin {
 namespace {
@@ -38,16 +39,14 @@ Result<std::vector<ListeningSocket>> select_listeners(std::vector<ListeningSocke
   if (settings.service_port != 0) {
     for (const Port& port : list_configured_ports(settings)) {
       const auto socket = std::ranges::find(sockets, port, get_port);
-      if (socket == sockets.end())
-        return make_error("the service does not listen on {} port={}", to_string(port.first),
-                          port.second);
-      listeners.push_back(*socket);
+      if (socket != sockets.end()) listeners.push_back(*socket);
     }
-    return listeners;
+    if (!listeners.empty()) return listeners;
+    return make_error("the service does not listen on {} port={}", to_string(settings.protocol),
+                      settings.service_port);
   }
   std::ranges::copy_if(sockets, std::back_inserter(listeners), [&](const ListeningSocket& socket) {
-    return socket.endpoint.port < ephemeral_ports.first ||
-           socket.endpoint.port > ephemeral_ports.last;
+    return !ephemeral_ports.contains(socket.endpoint.port);
   });
   if (listeners.empty()) {
     std::ranges::copy_if(sockets, std::back_inserter(listeners),
@@ -60,6 +59,27 @@ Result<std::vector<ListeningSocket>> select_listeners(std::vector<ListeningSocke
     return make_error("the service's port_count={} exceeds {}", listeners.size(),
                       kMaxBackendRouteCount);
   return listeners;
+}
+
+std::vector<std::string> describe_unlisted_ports(const std::vector<ListeningSocket>& sockets,
+                                                 const std::vector<ListeningSocket>& listeners,
+                                                 PortRange ephemeral_ports) {
+  std::set<std::string> descriptions;
+  for (const ListeningSocket& socket : sockets) {
+    if (is_loopback(socket.endpoint) || ephemeral_ports.contains(socket.endpoint.port) ||
+        std::ranges::count(listeners, get_port(socket), get_port) != 0)
+      continue;
+    descriptions.insert(
+        fmt::format("listens unscreened on {} port={}; add a [[service.listener]] for it",
+                    to_string(socket.protocol), socket.endpoint.port));
+  }
+  return {descriptions.begin(), descriptions.end()};
+}
+
+bool is_udp_client_port(std::uint16_t port, PortRange ephemeral_ports) {
+  constexpr std::uint16_t kDhcpClientPort = 68;
+  constexpr std::uint16_t kDhcpv6ClientPort = 546;
+  return ephemeral_ports.contains(port) || port == kDhcpClientPort || port == kDhcpv6ClientPort;
 }
 
 PortRange read_ephemeral_ports() {

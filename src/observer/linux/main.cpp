@@ -6,6 +6,7 @@
 #include "observer/linux/observer.h"
 #include "observer/linux/spec_recorder.h"
 #include "platform/file_descriptor.h"
+#include "resources/system_resources.h"
 
 namespace tocsin {
 namespace {
@@ -16,6 +17,7 @@ Result<> run_main(const std::vector<std::string>& arguments) {
   if (!arguments.empty() && arguments[0] == kRecorderOption)
     return run_spec_recorder(std::span(arguments).subspan(1));
   TOCSIN_ASSIGN_OR_RETURN(options, parse_observer_arguments(arguments));
+  request_short_time_slice();
   return run_observer(options, FileDescriptor(kChannelDescriptor));
 }
 

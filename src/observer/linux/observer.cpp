@@ -1,18 +1,26 @@
 #include "observer/linux/observer.h"
 
+#include <sys/socket.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include "common/stop_reasons.h"
+#include "common/template_unit.h"
+#include "observer/linux/activated_server.h"
 #include "observer/linux/attached_filters.h"
 #include "observer/linux/build_tracker.h"
 #include "observer/linux/crash_decoding.h"
+#include "observer/linux/effect_decoding.h"
 #include "observer/linux/listener_selection.h"
 #include "platform/available_data.h"
 #include "platform/clock.h"
+#include "platform/heap.h"
 #include "platform/linux/process/procfs.h"
 #include "process_hooks/linux/event_ring.h"
+#include "process_hooks/linux/process_hooks.h"
 #include "supervisor/linux/agent_link.h"
 #include "supervisor/linux/build_flag.h"
+#include "tls_hooks/linux/library_probes.h"
 
 namespace tocsin {
 namespace {
@@ -22,8 +30,8 @@ using Cause = BuildTracker::Cause;
 
 // No event reports the bind of a UDP socket or a dlopen. Scans look for them often after an event,
 // and ever more rarely afterwards.
-constexpr Duration kMinStoppedScanInterval = 2ms;
-constexpr Duration kMinRunningScanInterval = 100ms;
+constexpr Duration kMinBindScanInterval = 2ms;
+constexpr Duration kMinScanInterval = 100ms;
 constexpr Duration kMaxScanInterval = 5s;
 constexpr int kScanTimeRatio = 2000;  // Periodic scans take at most 1/2000 of a core.
 // Lets a server finish reading its configuration after a signal.
@@ -31,6 +39,8 @@ constexpr Duration kReloadDelay = 100ms;
 constexpr Duration kMinReloadInterval = 2s;
 // A crash handler may fault again, or raise the signal again.
 constexpr Duration kMinCrashInterval = 1s;
+// After this many successful runs have ended before a first report, no process counts as lasting.
+constexpr std::size_t kMaxMissedRunCount = 3;
 
 class Observer {
  public:
@@ -68,11 +78,16 @@ class Observer {
       if (listener.revents != 0 && agent.revents == 0) accept_agent();
       filters_->process_events();
       if (recorder.revents != 0) builds_.finish_recording();
+      has_recorded_ |= recorder.revents != 0;
       if (server.revents != 0 && server_) server_->pidfd.reset();
+      if (server.revents != 0) predecessor_.record_exit();
       if (recorder.revents != 0 || server.revents != 0) schedule_scan();
       if (get_scan_timeout() > Duration::zero()) continue;
+      // No event can arrive any more. The loader starts a successor, as after a crash.
+      if (ProcessHooks::has_other_layout(options_.pin_directory)) return;
       scan_service();
       filters_->process_events();
+      if (std::exchange(has_recorded_, false)) release_free_heap();
     }
   }
 
@@ -84,10 +99,27 @@ class Observer {
     FileDescriptor pidfd;
     Launch launch;
   };
+  // A server that starts its own successor names inherited descriptors in the environment, as nginx
+  // does. Replicas lack those, so they keep the predecessor's launch.
+  struct Predecessor {
+    Launch launch;
+    int session_id = 0;  // systemd gives each start its own.
+    TimePoint exit_time = TimePoint::max();
+
+    void record_exit() { exit_time = std::min(exit_time, get_current_time()); }
+    [[nodiscard]] bool has_started(const ServiceProcess& process, const Launch& successor) const {
+      constexpr Duration kClockTick = 10ms;
+      return getsid(process.process_id) == session_id &&
+             process.start_time - kClockTick < exit_time &&
+             successor.command.program == launch.command.program &&
+             successor.command.arguments == launch.command.arguments;
+    }
+  };
   // What the agent was last told about a service that listens.
   struct Report {
     std::shared_ptr<const BuildTracker::Build> build;
     int process_id = 0;
+    std::vector<std::string> port_warnings;
 
     bool operator==(const Report&) const = default;
   };
@@ -124,9 +156,13 @@ class Observer {
     const bool has_gap =
         std::exchange(lost_event_count_, event.lost_event_count) != event.lost_event_count;
     if (event.type == kCrashEvent) handle_crash(reinterpret_cast<const CrashEvent&>(event));
-    if (event.type == kExecEvent) handle_exec(reinterpret_cast<const ExecEvent&>(event));
+    if (event.type == kExecEvent || event.type == kFailedExecEvent)
+      handle_exec(reinterpret_cast<const ExecEvent&>(event));
+    if (auto effect = server_ ? decode_effect_event(event) : std::nullopt)
+      agent_.report_event(std::move(*effect));
     if (event.type == kFailureEvent && static_cast<int>(event.process_id) == last_server_id_)
       failure_time_ = get_current_time();
+    if (event.type == kFailureEvent || event.type == kCrashEvent) missed_run_ids_.clear();
     if (event.type == kListenerEvent || has_gap) schedule_scan();
     if (!server_ || (event.type != kSignalEvent && event.type != kHangupEvent)) return;
     if (event.type == kHangupEvent && static_cast<int>(event.process_id) == server_->process_id)
@@ -145,10 +181,16 @@ class Observer {
   }
 
   void handle_exec(const ExecEvent& event) {
-    launches_.record_exec(event);
     const auto process_id = static_cast<int>(event.header.process_id);
-    if (!server_ || process_id == server_->process_id) schedule_scan();
-    if (!server_) return;
+    if (event.header.type == kExecEvent) {
+      launches_.record_exec(event);
+      if (std::string run_id = get_invocation_id(event);
+          !run_id.empty() && missed_run_ids_.size() < kMaxMissedRunCount)
+        missed_run_ids_.insert(std::move(run_id));
+      if (!server_ || process_id == server_->process_id) schedule_scan();
+    }
+    // systemd starts such a program for each client, who has no influence on that.
+    if (!server_ || std::ranges::count(activated_programs_, event.path) != 0) return;
     agent_.report_event(ServiceExec{TimePoint(Duration(event.header.time_ns)),
                                     process_id,
                                     {event.path, get_exec_arguments(event)}});
@@ -156,6 +198,7 @@ class Observer {
 
   // A service that opens a listener for each session spends at most a tenth of a core on scans.
   void schedule_scan() {
+    tcp_sockets_.clear();
     activity_time_ = get_current_time();
     scan_time_ = std::min(scan_time_, std::max(activity_time_, earliest_scan_time_));
   }
@@ -167,15 +210,26 @@ class Observer {
 
   void scan_service() {
     const Duration initial_cpu_time = read_process_cpu_time(0);
-    if (const Result<> found = follow_server(); !found) report_stop(found.error().message);
+    if (const Result<> found = is_systemd_server_ ? follow_socket_unit() : follow_server(); !found)
+      report_stop(found.error().message);
     const Duration cost = read_process_cpu_time(0) - initial_cpu_time;
     const TimePoint time = get_current_time();
     const Duration idle_time = time - activity_time_;
     earliest_scan_time_ = server_ ? time + 10 * cost : time;
-    scan_time_ =
-        time + (server_ ? std::clamp(2 * idle_time, kMinRunningScanInterval,
-                                     std::max(kMaxScanInterval, kScanTimeRatio * cost))
-                        : std::clamp(idle_time / 8, kMinStoppedScanInterval, kMaxScanInterval / 5));
+    if (server_) {
+      scan_time_ = time + std::clamp(2 * idle_time, kMinScanInterval,
+                                     std::max(kMaxScanInterval, kScanTimeRatio * cost));
+    } else {
+      const Duration min_interval = may_await_bind() ? kMinBindScanInterval : kMinScanInterval;
+      scan_time_ = time + std::clamp(idle_time / 8, min_interval, kMaxScanInterval / 5);
+    }
+  }
+
+  // Whether a stopped service may become ready without a listener event.
+  [[nodiscard]] bool may_await_bind() const {
+    if (!has_process_) return is_systemd_server_;
+    if (settings_.value().service_port != 0) return settings_.value().protocol == Protocol::Udp;
+    return !had_tcp_listener_;
   }
 
   // Fails unless the service listens.
@@ -186,9 +240,16 @@ class Observer {
       earliest_reload_time_ = get_current_time() + kMinReloadInterval;
     }
     const std::vector<ServiceProcess> processes = sample_processes(options_.cgroup_directory);
-    if (processes.empty()) return make_error("the service has no process");
-    TOCSIN_ASSIGN_OR_RETURN(sockets, select_listeners(find_listening_sockets(processes),
-                                                      settings_.value(), ephemeral_ports_));
+    has_process_ = !processes.empty();
+    if (!has_process_) {
+      check_missed_runs();
+      return is_systemd_server_ ? follow_socket_unit() : make_error("the service has no process");
+    }
+    const std::vector<ListeningSocket> all_sockets =
+        find_listening_sockets(processes, &tcp_sockets_);
+    TOCSIN_ASSIGN_OR_RETURN(sockets,
+                            select_listeners(all_sockets, settings_.value(), ephemeral_ports_));
+    had_tcp_listener_ = std::ranges::count(sockets, Protocol::Tcp, &ListeningSocket::protocol) != 0;
     const auto has_listener = [&](const ServiceProcess& process) {
       return std::ranges::count(sockets, process.task_id, &ListeningSocket::task_id) != 0;
     };
@@ -199,6 +260,7 @@ class Observer {
     if (!server_ || server_->arguments_address != family) {
       ring_->consume_events();  // The execve may be newer than the last batch.
       TOCSIN_ASSIGN_OR_RETURN(launch, launches_.find_launch(process));
+      if (predecessor_.has_started(process, launch)) launch = predecessor_.launch;
       server_ = {family, 0, {}, std::move(launch)};
       // A client can cause a failure or a re-execution, so neither installs its files.
       const bool is_own_restart =
@@ -207,55 +269,102 @@ class Observer {
       listen_time_ = get_current_time();
     }
     last_server_id_ = process.process_id;
-    if (std::exchange(server_->process_id, process.process_id) != process.process_id)
+    if (std::exchange(server_->process_id, process.process_id) != process.process_id) {
       server_->pidfd =
           FileDescriptor(static_cast<int>(syscall(SYS_pidfd_open, process.process_id, 0)));
+      predecessor_ = {server_->launch, getsid(process.process_id)};
+      ring_->set_server(process.process_id);
+    }
     ServerSnapshot snapshot{process.process_id, process.start_time, server_->launch};
     for (const auto& [protocol, endpoint, task_id] : sockets)
       snapshot.listeners.push_back({endpoint.address, endpoint, protocol});
     snapshot.mapped_code = list_mapped_code(processes, family);
     if (snapshot.mapped_code.empty()) return make_error("the service is exiting");
+    follow_build(snapshot, cause, describe_unlisted_ports(all_sockets, sockets, ephemeral_ports_));
+    return {};
+  }
+
+  // The gate opens only after a report, so a unit that exits when idle gets no input until then.
+  void check_missed_runs() {
+    if (has_reported_ || missed_run_ids_.size() < kMaxMissedRunCount) return;
+    missed_run_ids_.clear();
+    server_.reset();
+    is_systemd_server_ = describe_activated_server(options_.unit, settings_.value()).has_value();
+  }
+
+  // Each run reads its files anew, and none installs one.
+  Result<> follow_socket_unit() {
+    TOCSIN_ASSIGN_OR_RETURN(snapshot, describe_activated_server(options_.unit, settings_.value()));
+    const Cause cause = server_ ? Cause::RestartAfterCrash : Cause::Start;
+    if (!server_) listen_time_ = get_current_time();
+    server_ = Server{};
+    snapshot.start_time = listen_time_;
+    activated_programs_ = snapshot.listed_files;
+    follow_build(snapshot, cause);
+    return {};
+  }
+
+  void follow_build(const ServerSnapshot& snapshot, Cause cause,
+                    std::vector<std::string> port_warnings = {}) {
     builds_.follow_server(snapshot, cause);
     if (const auto build = builds_.get_build()) {
-      report_server({build, process.process_id});
-    } else if (cause >= Cause::RestartAfterCrash) {
-      build_flag_.suspend();
+      report_server({build, snapshot.process_id, std::move(port_warnings)});
+      return;
     }
-    return {};
+    if (cause >= Cause::RestartAfterCrash) build_flag_.suspend();
+    // The reason of the last stop no longer holds. Before any report the agent assumes this one.
+    if (const auto* reason = std::get_if<std::string>(&state_); reason && !reason->empty())
+      report_stop_reason(std::string(kUnrecordedStopReason));
   }
 
   void report_server(const Report& report) {
     const auto build_flag = build_flag_.set_build(report.build->build_id);
     if (std::exchange(state_, report) == State(report)) return;
+    has_reported_ = true;
     filters_->set_build(report.build->spec);
     agent_.report_event(RunningService{
         report.build->build_id, report.build->spec, report.build->listeners.front().backend,
-        report.process_id, build_flag,
-        /*accepts_filter_updates=*/true, report.build->listeners, report.build->unprotected_ports});
+        report.process_id, build_flag, report.build->listeners, report.build->unprotected_ports,
+        TOCSIN_VERSION, tls_probes_.follow_build(report.build->spec), report.port_warnings});
   }
 
   void report_stop(const std::string& reason) {
     server_.reset();
+    predecessor_.record_exit();
     filters_->get_exec_check().expect_start();
     build_flag_.clear();
+    report_stop_reason(reason);
+  }
+
+  void report_stop_reason(const std::string& reason) {
     if (std::exchange(state_, reason) != State(reason)) agent_.report_stop(reason);
   }
 
   using State = std::variant<std::string, Report>;  // The first is the reason of a stop.
 
   const ObserverOptions options_;
+  bool is_systemd_server_ = is_template_unit(options_.unit);  // See describe_activated_server.
   const PortRange ephemeral_ports_ = read_ephemeral_ports();
   FileDescriptor listener_;
   AgentLink agent_{FileDescriptor()};
   LaunchHistory launches_;
   BuildTracker builds_;
   BuildFlag build_flag_;
+  LibraryProbes tls_probes_{options_.pin_directory, options_.service_id};
   std::unique_ptr<EventRing> ring_;
   std::unique_ptr<AttachedFilters> filters_;
   std::optional<SupervisorSettings> settings_;
   std::optional<Server> server_;
+  Predecessor predecessor_;  // The latest server, also after its end.
+  TcpSocketCache tcp_sockets_;
+  std::vector<std::string> activated_programs_;
   State state_;
   bool is_detached_ = false;
+  bool has_recorded_ = false;             // Since the latest scan.
+  bool has_process_ = false;              // At the latest scan.
+  bool had_tcp_listener_ = false;         // When the service last listened.
+  bool has_reported_ = false;             // Any server.
+  std::set<std::string> missed_run_ids_;  // Since the latest failure. Used until has_reported_.
   std::uint64_t lost_event_count_ = 0;
   int crashed_process_id_ = 0;
   TimePoint failure_time_;   // Of the latest crash, failed exit, or hit that ended a process.
@@ -272,6 +381,7 @@ class Observer {
 
 Result<> run_observer(const ObserverOptions& options, FileDescriptor listener) {
   set_close_on_exec(listener.get());
+  listen(listener.get(), SOMAXCONN);  // SO_PEERCRED names the process that has last called it.
   TOCSIN_RETURN_IF_ERROR(enter_directory("/"));
   Observer observer(options, std::move(listener));
   TOCSIN_RETURN_IF_ERROR(observer.attach());

@@ -2,6 +2,7 @@
 
 #include <sys/socket.h>
 
+#include "platform/inet_socket.h"
 #include "platform/random.h"
 #include "sandbox/linux/confinement/descriptor_message.h"
 #include "supervisor/linux/event_dispatch.h"
@@ -11,6 +12,8 @@ namespace {
 
 constexpr Duration kRetryDelay = std::chrono::milliseconds(20);
 constexpr Duration kMessagePollInterval = std::chrono::milliseconds(2);
+constexpr Duration kHeartbeatInterval = std::chrono::seconds(2);
+constexpr int kMaxMissedHeartbeatCount = 2;
 
 }  // namespace
 
@@ -20,8 +23,10 @@ ObserverClient::ObserverClient(asio::io_context& io_context, SupervisorSettings 
       connect_(std::move(connect)),
       handlers_(std::make_shared<const LiveServiceHandlers>(std::move(handlers))),
       channel_(io_context),
-      timer_(io_context) {
+      timer_(io_context),
+      heartbeat_timer_(io_context) {
   call_after_delay(Duration::zero(), &ObserverClient::open_channel);
+  send_heartbeat();
 }
 
 std::function<void(std::error_code)> ObserverClient::bind_method(Method method) {
@@ -50,6 +55,22 @@ void ObserverClient::open_channel() {
 void ObserverClient::send_request(const AgentRequest& request) {
   if (channel_.is_open() && !send_agent_request(channel_.native_handle(), request))
     shutdown(channel_.native_handle(), SHUT_RDWR);
+}
+
+// It needs no reply: a Unix socket counts the bytes that its peer has not read.
+void ObserverClient::send_heartbeat() {
+  if (channel_.is_open() && count_unacknowledged_bytes(channel_.native_handle()) > 0) {
+    ++missed_heartbeat_count_;
+  } else {
+    missed_heartbeat_count_ = 0;
+    send_request(Heartbeat{});
+  }
+  heartbeat_timer_.expires_after(kHeartbeatInterval);
+  heartbeat_timer_.async_wait(bind_method(&ObserverClient::send_heartbeat));
+}
+
+bool ObserverClient::is_responsive() const {
+  return missed_heartbeat_count_ <= kMaxMissedHeartbeatCount;
 }
 
 void ObserverClient::update_replica_settings(const ReplicaSettings& settings) {

@@ -26,6 +26,7 @@ class ObserverClient final : public ServiceObserver, public ExecutionFilterInsta
                  LiveServiceHandlers handlers);
 
   void update_replica_settings(const ReplicaSettings& settings) override;
+  [[nodiscard]] bool is_responsive() const override;
   void set_execution_filters(const ExecutionFilterSet& filters) override;
   void add_execution_filter(const BugId& bug_id, const ExecutionFilter& filter) override;
   void send_exec_decision(const ExecDecision& decision) override { send_request(decision); }
@@ -41,6 +42,7 @@ class ObserverClient final : public ServiceObserver, public ExecutionFilterInsta
   void open_channel();
   void send_request(const AgentRequest& request);
   void send_filter_update(FilterUpdate update);
+  void send_heartbeat();
   void receive_event();
   void handle_loss(const std::string& reason);
 
@@ -50,6 +52,8 @@ class ObserverClient final : public ServiceObserver, public ExecutionFilterInsta
   const std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
   asio::posix::stream_descriptor channel_;
   asio::steady_timer timer_;
+  asio::steady_timer heartbeat_timer_;
+  int missed_heartbeat_count_ = 0;
   std::string loss_reason_;  // The latest that was reported.
   std::optional<ExecutionFilterSet> filters_;
   std::uint64_t update_id_ = 0;                // Of the latest update that was sent.

@@ -1,7 +1,10 @@
 #include "observer/linux/observer_process.h"
 
 #include <charconv>
+#include <csignal>
 
+#include "platform/linux/network/service_socket.h"
+#include "platform/linux/process/process_control.h"
 #include "platform/local_socket.h"
 #include "supervisor/linux/protocol.h"
 
@@ -46,7 +49,11 @@ void stop_observer(const Path& socket_path) {
   const auto channel = connect_local_socket(socket_path);
   std::error_code error;
   std::filesystem::remove(socket_path, error);
-  if (channel && send_agent_request(channel->get(), SupervisorRefusal{"the service is detached"}))
+  if (!channel) return;
+  // A stopped observer would keep the service's processes traced.
+  if (const auto peer = read_peer_credentials(channel->get()); peer && peer->process_id > 0)
+    signal_process(peer->process_id, SIGCONT);
+  if (send_agent_request(channel->get(), SupervisorRefusal{"the service is detached"}))
     std::ignore = wait_until_readable(channel->get(), kExitTimeout);
 }
 

@@ -83,6 +83,23 @@ std::map<std::string, SocketOwners> list_sockets_by_protocol(
   return sockets;
 }
 
+// Returns an entry for each of `owners`, which must not be empty.
+std::map<std::uint64_t, std::optional<Endpoint>> read_socket_table(const SocketTable& table,
+                                                                   const SocketOwners& owners) {
+  std::map<std::uint64_t, std::optional<Endpoint>> endpoints;
+  // This is the table of the process's own network namespace.
+  std::ifstream file(fmt::format("/proc/{}/net/{}", owners.begin()->second, table.file_name));
+  std::string line;
+  std::getline(file, line);  // The heading.
+  while (endpoints.size() < owners.size() && std::getline(file, line)) {
+    const auto socket = parse_socket_line(line, table.protocol);
+    if (!socket && table.protocol == Protocol::Tcp) break;  // Listeners precede connections.
+    if (socket && owners.contains(socket->first)) endpoints.insert(*socket);
+  }
+  for (const auto& [inode, task_id] : owners) endpoints.try_emplace(inode);
+  return endpoints;
+}
+
 }  // namespace
 
 std::vector<ServiceProcess> sample_processes(const Path& cgroup_directory) {
@@ -125,21 +142,22 @@ std::optional<std::pair<std::uint64_t, Endpoint>> parse_socket_line(std::string_
   return std::pair(parse_number(fields[Inode]), *endpoint);
 }
 
-std::vector<ListeningSocket> find_listening_sockets(std::span<const ServiceProcess> processes) {
+std::vector<ListeningSocket> find_listening_sockets(std::span<const ServiceProcess> processes,
+                                                    TcpSocketCache* cache) {
+  const TcpSocketCache known_sockets =
+      cache != nullptr ? std::exchange(*cache, {}) : TcpSocketCache();
   std::vector<ListeningSocket> listeners;
   auto sockets = list_sockets_by_protocol(processes);
-  for (const auto& [protocol_name, file_name, protocol] : kSocketTables) {
-    SocketOwners& owners = sockets[protocol_name];
-    if (owners.empty()) continue;
-    // This is the table of the process's own network namespace.
-    std::ifstream table(fmt::format("/proc/{}/net/{}", owners.begin()->second, file_name));
-    std::string line;
-    std::getline(table, line);  // The heading.
-    while (!owners.empty() && std::getline(table, line)) {
-      const auto socket = parse_socket_line(line, protocol);
-      if (!socket && protocol == Protocol::Tcp) break;  // The listeners precede the connections.
-      if (const auto owner = owners.extract(socket ? socket->first : 0); owner && socket)
-        listeners.push_back({protocol, socket->second, owner.mapped()});
+  for (const SocketTable& table : kSocketTables) {
+    const SocketOwners& owners = sockets[table.protocol_name];
+    const bool is_known = std::ranges::all_of(
+        owners, [&](const auto& owner) { return known_sockets.contains(owner.first); });
+    const auto endpoints = is_known ? known_sockets : read_socket_table(table, owners);
+    for (const auto& [inode, task_id] : owners) {
+      const std::optional<Endpoint>& endpoint = endpoints.at(inode);
+      if (!endpoint) continue;
+      listeners.push_back({table.protocol, *endpoint, task_id});
+      if (cache != nullptr && table.protocol == Protocol::Tcp) cache->emplace(inode, endpoint);
     }
   }
   return listeners;

@@ -33,9 +33,14 @@ struct ListeningSocket {
   int task_id = 0;  // Of the first of the given processes that has it.
 };
 
-// Finds listening TCP sockets, and UDP sockets that are bound and not connected.
+// By inode number, the TCP listeners of the last scan. Clear it whenever one may have stopped
+// listening. It holds no other socket, because a read of the kernel's table can miss a listener.
+using TcpSocketCache = std::map<std::uint64_t, std::optional<Endpoint>>;
+
+// Finds listening TCP sockets, and UDP sockets that are bound and not connected. The kernel's TCP
+// table takes milliseconds to read, so it is read only for a socket that `cache` lacks.
 [[nodiscard]] std::vector<ListeningSocket> find_listening_sockets(
-    std::span<const ServiceProcess> processes);
+    std::span<const ServiceProcess> processes, TcpSocketCache* cache = nullptr);
 // Parses one line of /proc/net/tcp, udp, tcp6 or udp6. Returns the socket's inode number and local
 // endpoint if it listens. No I/O.
 [[nodiscard]] std::optional<std::pair<std::uint64_t, Endpoint>> parse_socket_line(

@@ -10,6 +10,7 @@
 
 #include "observer/linux/exec_breakpoints.h"
 #include "platform/clock.h"
+#include "platform/linux/process/priority_inheritance.h"
 #include "platform/linux/process/threads.h"
 
 namespace tocsin {
@@ -57,7 +58,8 @@ bool is_exec_entry(const TaskEvent& event) {
 // Returns the event that the supervisor's tracer would have got from its seccomp filter or its own
 // interrupt. Resuming the task then delivers no signal.
 TaskEvent translate_event(const TaskEvent& event, bool is_awaiting_exec) {
-  if (enter_exec_call(event) || (is_awaiting_exec && is_exec_entry(event)))
+  if (CallTraps::enter_trapped_call(event) || enter_exec_call(event) ||
+      (is_awaiting_exec && is_exec_entry(event)))
     return {event.task_id, TaskEventKind::Seccomp};
   if (!is_hold_signal(event)) return event;
   // ModuleHolds also stops a task after rt_sigaction, whose arguments are then still intact.
@@ -108,6 +110,7 @@ bool ServiceTracer::update_processes(const std::set<int>& process_ids,
     if (!process_ids.contains(task.process_id)) continue;
     task.state = TaskState::Outdated;
     interrupt_task(task_id);
+    outdated_trap_ids_.insert(task.process_id);
     // It may have mapped its C library since.
     const auto entry = has_breakpoints_by_process_.find(task.process_id);
     if (entry != has_breakpoints_by_process_.end() && entry->second)
@@ -149,11 +152,16 @@ std::set<int> ServiceTracer::seize_threads(int process_id) {
 
 bool ServiceTracer::queue_first_events(std::set<int> task_ids) {
   const TimePoint start_time = get_current_time();
+  // A task needs a CPU to stop.
+  std::map<int, PriorityInheritance> priorities;
+  for (const int task_id : task_ids) priorities.try_emplace(task_id, task_id);
   while (!task_ids.empty()) {
     std::ignore = child_signals_.take_signal();
     while (const auto event = poll_task_event(0)) {
       queued_events_.push_back(*event);
       task_ids.erase(event->task_id);
+      if (auto entry = priorities.extract(event->task_id); entry && event->is_termination())
+        entry.mapped().forget_task();
       if (event->kind == TaskEventKind::Exec) task_ids.erase(event->value);
     }
     pollfd entry{get_descriptor(), POLLIN, 0};
@@ -221,6 +229,7 @@ void ServiceTracer::remove_task(int task_id) {
   tasks_.erase(task_id);
   task_ids_.erase(task_id);
   has_breakpoints_by_process_.erase(task_id);
+  outdated_trap_ids_.erase(task_id);
 }
 
 void ServiceTracer::handle_event(TaskEvent event) {
@@ -240,6 +249,7 @@ void ServiceTracer::handle_event(TaskEvent event) {
     if (event.value != task_id) remove_task(event.value);
     task = {task_id};
     has_breakpoints_by_process_[task_id] = false;
+    outdated_trap_ids_.insert(task_id);
   }
 
   if (event.kind == TaskEventKind::Interrupted) restart_interrupted_syscall(task_id);
@@ -253,8 +263,9 @@ void ServiceTracer::handle_event(TaskEvent event) {
     }
     if (filters_.handle_event(event)) return;
   }
-  const bool should_stop =
-      task.is_awaiting_exec || timeouts_.is_following(task_id) || transfers_.is_following(task_id);
+  const bool should_stop = task.is_awaiting_exec || timeouts_.is_following(task_id) ||
+                           transfers_.is_following(task_id) ||
+                           filters_.needs_system_call_stops(task_id);
   resume_transparently(event, should_stop ? ResumeMode::StopAtSyscall : ResumeMode::Continue);
 }
 
@@ -262,15 +273,36 @@ void ServiceTracer::add_child(const TaskEvent& event, const Task& parent) {
   const int child_id = event.value;
   if (tasks_.contains(child_id) || !is_unreaped_task(child_id)) return;
   const bool is_thread = is_thread_of_process(child_id, parent.process_id);
+  if (!is_thread && parent.state != TaskState::Current) outdated_trap_ids_.insert(child_id);
   add_task(child_id, {is_thread ? parent.process_id : child_id, parent.state,
                       event.kind == TaskEventKind::NewVforkTask &&
                           filters_.get_enforcer().checks_calls(event.task_id) &&
                           may_bypass_exec_breakpoints(event.task_id)});
 }
 
+void ServiceTracer::update_call_traps(int task_id, int process_id) {
+  const LiveChecks& effects = filters_.get_exec_check().get_effects();
+  const TrappedCalls calls{effects.has_filter(ViolationType::FileWrite),
+                           effects.has_filter(ViolationType::LibraryLoad)};
+  has_had_traps_ |= !calls.empty();
+  if (!has_had_traps_) return;
+  if (outdated_trap_ids_.erase(process_id) > 0) {
+    filters_.get_enforcer().suspend_seccomp(task_id, true);
+    if (const Result<> result = call_traps_.update_process(task_id, calls);
+        !result && read_registers(task_id))
+      untraceable_processes_[process_id] = result.error().message;
+    filters_.get_enforcer().suspend_seccomp(task_id, false);
+  }
+  CallTraps::update_task(task_id);
+}
+
 bool ServiceTracer::update_task(const TaskEvent& event, Task& task) {
   const int task_id = event.task_id;
-  filters_.handle_event(event);
+  update_call_traps(task_id, task.process_id);
+  if (filters_.handle_event(event)) {
+    interrupt_task(task_id);
+    return true;
+  }
   const ExecutionFilterEnforcer& enforcer = filters_.get_enforcer();
   const bool checks_calls =
       enforcer.checks_calls(task_id) && !filters_.get_exec_check().is_helper_task(task_id);
@@ -279,7 +311,9 @@ bool ServiceTracer::update_task(const TaskEvent& event, Task& task) {
   if (std::exchange(entry->second, checks_calls) != checks_calls || (is_new && has_checked_calls_))
     set_exec_breakpoints(task_id, checks_calls);
 
-  const bool stays_traced = !may_detach_ || checks_calls || enforcer.has_patches(task_id);
+  const bool stays_traced = !may_detach_ || checks_calls ||
+                            filters_.get_exec_check().get_effects().needs_tracer() ||
+                            enforcer.has_patches(task_id);
   task.state = stays_traced ? TaskState::Current : TaskState::Detaching;
   return !stays_traced && try_detach_task(task_id);
 }

@@ -6,11 +6,12 @@
 #include <map>
 #include <set>
 
+#include "observer/linux/call_traps.h"
 #include "platform/linux/process/process_control.h"
 #include "process_hooks/linux/module_holds.h"
 #include "supervisor/linux/live_filters.h"
-#include "supervisor/linux/timeout_keeper.h"
-#include "supervisor/linux/transfer_keeper.h"
+#include "supervisor/linux/partial_io_resumer.h"
+#include "supervisor/linux/timeout_restorer.h"
 
 namespace tocsin {
 
@@ -71,19 +72,23 @@ class ServiceTracer {
   // Both return true if the task must not be resumed.
   [[nodiscard]] bool update_task(const TaskEvent& event, Task& task);
   [[nodiscard]] bool try_detach_task(int task_id);
+  void update_call_traps(int task_id, int process_id);
 
   const ModuleHolds& holds_;
   const SignalReceiver child_signals_{SIGCHLD};
   std::map<int, Task> tasks_;
   std::set<int> task_ids_;  // The keys of tasks_.
   LiveFilters filters_;
-  TimeoutKeeper timeouts_;
-  TransferKeeper transfers_;
+  TimeoutRestorer timeouts_;
+  PartialIoResumer transfers_;
   std::deque<TaskEvent> queued_events_;
   std::map<int, std::string> untraceable_processes_;
   // Without an entry, a process may have inherited exec breakpoints if has_checked_calls_.
   std::map<int, bool> has_breakpoints_by_process_;
   bool has_checked_calls_ = false;
+  CallTraps call_traps_;
+  std::set<int> outdated_trap_ids_;  // The processes that have been updated since their traps.
+  bool has_had_traps_ = false;
   std::optional<TimePoint> detach_retry_time_;
   bool may_detach_ = true;
 };

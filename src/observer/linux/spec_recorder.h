@@ -14,11 +14,12 @@ struct RecorderOptions {
   int server_id = 0;  // Files are read with the present user and groups of this process.
   UserIdentity agent_identity;
   DiscoveryOptions discovery;
+  std::optional<UserIdentity> server_identity{};  // Replaces that of server_id.
 };
 
-// Runs discover_replica_spec in a child process, which has the service's user and no more. The
-// agent gains no root by it: for a root service, the paths that its settings name are read
-// afterwards, with the agent's own user. Destruction kills the child.
+// Runs discover_replica_spec in a child process, which has the service's mounts and user, and no
+// more. The agent gains no root by it: for a root service, the paths that its settings name are
+// read with the agent's own user. Destruction kills the child.
 class SpecRecorder {
  public:
   [[nodiscard]] static Result<SpecRecorder> start(const ReplicaSpec& spec,

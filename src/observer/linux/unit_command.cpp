@@ -1,9 +1,13 @@
 #include "observer/linux/unit_command.h"
 
+#include <grp.h>
+#include <pwd.h>
 #include <systemd/sd-bus.h>
 
+#include <algorithm>
 #include <memory>
 
+#include "common/template_unit.h"
 #include "platform/files.h"
 #include "platform/linux/process/process_control.h"
 
@@ -11,6 +15,7 @@ namespace tocsin {
 namespace {
 
 constexpr std::uint64_t kCallTimeoutUs = 2'000'000;
+constexpr const char* kUnitInterface = "org.freedesktop.systemd1.Unit";
 constexpr std::string_view kWhitespace = " \t\r\n";
 
 using Bus = std::unique_ptr<sd_bus, decltype(&sd_bus_close_unref)>;
@@ -27,12 +32,13 @@ Bus connect_to_manager() {
 }
 
 // The result is null after an error, and every read of it then fails.
-Message read_property(const Bus& bus, const std::string& unit, const char* name, const char* type) {
+Message read_property(const Bus& bus, const std::string& unit, const char* name, const char* type,
+                      const char* interface = "org.freedesktop.systemd1.Service") {
   char* path = nullptr;
   sd_bus_message* reply = nullptr;
   if (sd_bus_path_encode("/org/freedesktop/systemd1/unit", unit.c_str(), &path) >= 0) {
-    sd_bus_get_property(bus.get(), "org.freedesktop.systemd1", path,
-                        "org.freedesktop.systemd1.Service", name, nullptr, &reply, type);
+    sd_bus_get_property(bus.get(), "org.freedesktop.systemd1", path, interface, name, nullptr,
+                        &reply, type);
   }
   std::free(path);  // NOLINT(cppcoreguidelines-no-malloc)
   return {reply, &sd_bus_message_unref};
@@ -155,6 +161,49 @@ Result<UnitCommand> read_unit_command(const std::string& unit) {
   command.working_directory =
       directory.find('/') == std::string::npos ? "/" : directory.substr(directory.find('/'));
   return command;
+}
+
+Result<ActivatedUnit> read_activated_unit(const std::string& name) {
+  const Bus bus = connect_to_manager();
+  if (!bus) return make_error("cannot connect to systemd");
+  const bool is_template = is_template_unit(name);
+  std::vector<std::string> triggers =
+      is_template ? std::vector{get_template_prefix(name) + ".socket"}
+                  : read_strings(read_property(bus, name, "TriggeredBy", "as", kUnitInterface));
+  std::erase_if(triggers, [](const std::string& trigger) { return !trigger.ends_with(".socket"); });
+  if (triggers.empty()) return make_error("no socket unit starts unit={}", name);
+  const std::string socket_name = std::ranges::min(triggers);
+  const std::string instance = is_template ? get_sample_instance(name) : name;
+  if (read_string(read_property(bus, socket_name, "ActiveState", "s", kUnitInterface)) != "active")
+    return make_error("unit={} is not active", socket_name);
+  const auto read_setting = [&](const char* key) {
+    return read_string(read_property(bus, instance, key, "s"));
+  };
+  if (!read_setting("RootDirectory").empty() || !read_setting("RootImage").empty())
+    return make_error("unit={} has a root of its own, which its replicas would lack", name);
+  TOCSIN_ASSIGN_OR_RETURN(command, read_unit_command(instance));
+  ActivatedUnit unit{std::move(command), kNobodyIdentity,
+                     read_setting("StandardInput") == "socket"};
+  // systemd reports the name of a dynamic user, who exists only while an instance runs.
+  const std::string user_name = read_setting("User");
+  const bool is_number = user_name.find_first_not_of("0123456789") == std::string::npos;
+  if (const passwd* user =
+          is_number ? getpwuid(std::atoi(user_name.c_str())) : getpwnam(user_name.c_str())) {
+    unit.identity = {user->pw_uid, user->pw_gid};
+  }
+  if (const group* entry = getgrnam(read_setting("Group").c_str()))
+    unit.identity.group_id = entry->gr_gid;
+  const Message sockets =
+      read_property(bus, socket_name, "Listen", "a(ss)", "org.freedesktop.systemd1.Socket");
+  sd_bus_message_enter_container(sockets.get(), 'a', "(ss)");
+  const char* type = nullptr;
+  for (const char* text = nullptr; sd_bus_message_read(sockets.get(), "(ss)", &type, &text) > 0;) {
+    const std::string_view address = text;  // An IPv6 one can end with %INTERFACE.
+    const Protocol protocol = std::string_view(type) == "Datagram" ? Protocol::Udp : Protocol::Tcp;
+    if (const Result<Endpoint> endpoint = parse_endpoint(address.substr(0, address.find('%'))))
+      unit.sockets.push_back({protocol, *endpoint});
+  }
+  return unit;
 }
 
 }  // namespace tocsin

@@ -21,7 +21,9 @@ class CheckBudgets {
   explicit CheckBudgets(Context& context) : context_(context) {}
 
   [[nodiscard]] TimePoint get_available_time(CheckBudget budget, const Account& origin) const;
-  void take_token(CheckBudget budget, Account& origin);
+  // This host must run `service`.
+  void take_token(CheckBudget budget, Account& origin, std::string_view service,
+                  bool has_seen_forgery);
   void return_token(CheckBudget budget, Account& origin);
   // An origin's first wasted check drains Repeated too: one slow alert is retried at once, an
   // attack is not.
@@ -30,6 +32,8 @@ class CheckBudgets {
   void remove_bursts();
 
  private:
+  [[nodiscard]] std::int64_t count_other_build_tokens(std::string_view service) const;
+
   Context& context_;
   TokenBucket<2, 2000> other_peers_;
   TokenBucket<3, 2000> other_builds_;

@@ -27,7 +27,7 @@ bool CheckQueue::add_alert(QueuedAlert&& entry) {
   usage_by_origin[entry.record.origin_id] = {usage.alert_count + 1, usage.byte_count + byte_count};
   byte_count_ += byte_count;
   ++copy_counts_[entry.record.alert_id][entry.record.origin_id];
-  if (usage.alert_count > 0 && entry.source != AlertSource::Relay) {
+  if (usage.alert_count > 0 && entry.source < AlertSource::Relay) {
     for (QueuedAlert& other : entries_) {
       if (other.record.origin_id == entry.record.origin_id && other.claim_key == entry.claim_key &&
           other.record.alert_id != entry.record.alert_id) {

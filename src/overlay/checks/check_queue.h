@@ -12,7 +12,8 @@ namespace tocsin::overlay {
 
 // In order of priority. A chosen peer is one that this host asked for alerts, and that reports
 // running the claimed build. Any host can connect to any other, but it cannot make itself chosen.
-enum class AlertSource : std::uint8_t { ChosenPeer, OtherPeer, Relay };
+// An unchecked alert is one that a chosen peer is still checking, so nobody vouches for it.
+enum class AlertSource : std::uint8_t { ChosenPeer, OtherPeer, Relay, Unchecked };
 
 struct QueuedAlert {
   Record record;  // Its origin is the host that is charged and penalised.
@@ -22,6 +23,7 @@ struct QueuedAlert {
   std::uint64_t claim_key = 0;
   std::uint64_t random_rank = 0;
   TimePoint arrival_time;
+  std::optional<HostId> unchecked_sender_id;  // Only for AlertSource::Unchecked.
   bool is_running = false;
   bool repeats_claim =
       false;  // Its peer sent another alert with this claim, as honest ones rarely do.

@@ -1,6 +1,7 @@
 #include "overlay/checks/check_scheduler.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 namespace tocsin::overlay {
@@ -16,6 +17,10 @@ constexpr Duration kMaxOverlapDelay = 2s;
 // alerts gain senders and forgers repeat themselves.
 constexpr int kSingleSenderDelayFactor = 10;
 constexpr Duration kMaxSingleSenderDelay = 300ms;
+// A forger that learns of a true alert first can overtake it by a hop. So after a forgery, an alert
+// with one sender waits this fraction of a check for a better one.
+constexpr int kRaceDelayDivisor = 16;
+constexpr Duration kMaxRaceDelay = 5ms;
 constexpr Duration kMaxContestedRetryDelay = 20s;
 // After a proof, the queue waits for the filter, which will cover most of it.
 constexpr Duration kSameClaimPause = 10s;
@@ -27,9 +32,21 @@ constexpr std::size_t kMaxRateLimitedAlertCount = 2;
 constexpr std::size_t kMaxRelayedBacklogCount = 16;
 constexpr std::uint32_t kImmediateAttemptCount = 4;
 constexpr std::uint32_t kMaxFruitlessCheckCount = 64;
+// Honest origins' alerts are mostly variants of a few claims, of which relays carry few. Forgeries
+// arrive slowly, because witnesses ration their replies, and each would postpone the opening.
+constexpr std::size_t kMaxRefutedOriginCount = 8;
 constexpr Duration kDeferralDelay = 500ms;
 // Only a job shows that replicas work again.
 constexpr Duration kSandboxProbeInterval = 1s;
+
+// A faster check saves less than the further messages cost.
+constexpr Duration kUncheckedForwardDelay = 5ms;
+constexpr Duration kUncheckedAlertLifetime = 500ms;
+constexpr std::size_t kMaxUncheckedAlertCount = 2;
+constexpr Duration kMinSpeculationPause = 1s;
+constexpr Duration kMaxSpeculationPause = 2min;
+// All unchecked alerts share this origin, which is no host.
+constexpr HostId kUncheckedOriginId = mix_bits(1);
 
 }  // namespace
 
@@ -90,6 +107,27 @@ bool CheckScheduler::submit_alert(const Record& record, Alert alert, AlertSource
   return true;
 }
 
+bool CheckScheduler::needs_unchecked_alert(const Record& offer, HostId sender_id) const {
+  return may_speculate(offer.claim) && !queue_.has_copy(offer.alert_id, kUncheckedOriginId) &&
+         queue_.count_alerts(kUncheckedOriginId, AlertSource::Unchecked) <
+             kMaxUncheckedAlertCount &&
+         !has_wasted_checks(sender_id) && needs_alert(offer);
+}
+
+void CheckScheduler::submit_unchecked_alert(Record record, Alert alert, HostId sender_id) {
+  const std::uint64_t claim_key = compute_claim_key(record.claim);
+  record.origin_id = kUncheckedOriginId;
+  record.signature.clear();
+  if (queue_.add_alert({.record = std::move(record),
+                        .alert = std::move(alert),
+                        .source = AlertSource::Unchecked,
+                        .claim_key = claim_key,
+                        .arrival_time = get_time(),
+                        .unchecked_sender_id = sender_id})) {
+    schedule_run();
+  }
+}
+
 std::optional<Record> CheckScheduler::finish_check(CheckId check_id, Verdict verdict,
                                                    const BugId& bug_id) {
   const auto found =
@@ -118,6 +156,13 @@ std::optional<Record> CheckScheduler::finish_check(CheckId check_id, Verdict ver
   if (is_expedited(claim.service)) record_progress(entry);
   if (verdict != Verdict::Inconclusive && count_attempts(entry) == 0)
     recent_check_duration_ = std::max(recent_check_duration_ / 2, duration);
+  if (verdict != Verdict::Verified &&
+      (check.is_speculative || entry.source == AlertSource::Unchecked)) {
+    speculation_start_time_ =
+        get_time() + compute_backoff(kMinSpeculationPause,
+                                     failed_speculation_count_.add_event(get_time()),
+                                     kMaxSpeculationPause);
+  }
   if (verdict != Verdict::Verified) {
     record_failed_check(entry, verdict, duration);
     return std::nullopt;
@@ -126,7 +171,8 @@ std::optional<Record> CheckScheduler::finish_check(CheckId check_id, Verdict ver
   record_proof(check, proven_claim);
   return Record{.alert_id = entry.record.alert_id,
                 .claim = std::move(proven_claim),
-                .encoded_alert = entry.record.encoded_alert};
+                .encoded_alert = entry.record.encoded_alert,
+                .is_in_origin_site = entry.record.is_in_origin_site};
 }
 
 void CheckScheduler::add_stored_alert(const AlertId& alert_id, const Claim& claim,
@@ -179,6 +225,7 @@ void CheckScheduler::handle_replica_change() {
 
 void CheckScheduler::handle_closure() {
   fruitless_check_count_ = 0;
+  refuted_origin_ids_.clear();
   review_deferred_alerts();
 }
 
@@ -213,14 +260,15 @@ bool CheckScheduler::has_unenforced_proof(std::string_view service) const {
                              [&](const auto& proof) { return proof.second.service == service; });
 }
 
-bool CheckScheduler::suspects_liars() const {
+bool CheckScheduler::suspects_byzantine_peers() const {
   return false_claim_count_.get_count(get_time()) > 0 ||
          hanging_alert_count_.get_count(get_time()) > 0 ||
-         fruitless_check_count_ >= kMaxFruitlessCheckCount;
+         fruitless_check_count_ >= kMaxFruitlessCheckCount ||
+         refuted_origin_ids_.size() >= kMaxRefutedOriginCount;
 }
 
 bool CheckScheduler::is_expedited(std::string_view service) const {
-  return !context_.is_service_open(service) && !suspects_liars();
+  return !context_.is_service_open(service) && !suspects_byzantine_peers();
 }
 
 bool CheckScheduler::has_sandbox_failure(const QueuedAlert& entry) const {
@@ -271,6 +319,32 @@ void CheckScheduler::run() {
   if (await_time(next_deferred_time_)) resume_deferred_alerts();
   remove_resolved_alerts();
   while (start_next_check()) remove_resolved_alerts();
+  forward_unchecked_alerts();
+}
+
+bool CheckScheduler::may_speculate(const Claim& claim) const {
+  return context_.settings.forwards_before_verifying && get_time() >= speculation_start_time_ &&
+         context_.can_prove_claim(claim) && context_.is_service_open(claim.service);
+}
+
+void CheckScheduler::forward_unchecked_alerts() {
+  // Among forgers, some sender is always new to some host.
+  const std::size_t min_voucher_count =
+      has_seen_forgery() || failed_speculation_count_.get_count(get_time()) > 0 ? 2 : 1;
+  for (RunningCheck& check : running_checks_) {
+    const QueuedAlert& entry = *check.entry;
+    if (check.is_speculative || check.is_obsolete || check.attempt.index > 0 ||
+        !may_speculate(entry.record.claim)) {
+      continue;
+    }
+    check.is_speculative = queue_.has_copy(entry.record.alert_id, kUncheckedOriginId) ||
+                           (await_time(check.start_time + kUncheckedForwardDelay) &&
+                            count_vouchers(entry.record.alert_id) >= min_voucher_count);
+    if (!check.is_speculative) continue;
+    handlers_.on_unchecked_forward(
+        entry.record,
+        context_.membership->find_host(check.attempt.sender_id).value_or(context_.self));
+  }
 }
 
 void CheckScheduler::remove_resolved_alerts() {
@@ -304,6 +378,11 @@ CheckScheduler::Disposition CheckScheduler::classify_alert(QueuedAlert& entry) {
   const Record& record = entry.record;
   if (context_.find_service(record.claim.service) == nullptr) return Disposition::Drop;
   const VerdictTable::History history = verdicts_.get_history(record.alert_id);
+  if (entry.source == AlertSource::Unchecked &&
+      (!may_speculate(record.claim) || history.inconclusive_count > 0 ||
+       get_time() > entry.arrival_time + kUncheckedAlertLifetime)) {
+    return Disposition::Discard;
+  }
   if (verdicts_.is_verified(compute_alert_key(record.alert_id)) || history.is_unproven) {
     ++context_.counters.duplicate_alert_count;
     return Disposition::Drop;
@@ -334,7 +413,7 @@ CheckScheduler::Disposition CheckScheduler::classify_alert(QueuedAlert& entry) {
 
 void CheckScheduler::retire_alert(QueuedAlert entry, Disposition disposition) {
   if (disposition == Disposition::Defer) return defer_alert(std::move(entry));
-  if (context_.find_service(entry.alert.service) != nullptr)
+  if (disposition == Disposition::Drop && context_.find_service(entry.alert.service) != nullptr)
     verdicts_.mark_as_resolved(entry.record.alert_id, entry.claim_key);
 }
 
@@ -399,10 +478,22 @@ TimePoint CheckScheduler::get_resume_time(const QueuedAlert& entry) {
 bool CheckScheduler::start_next_check() {
   auto best_entry = queue_.end();
   Rank best_rank{};
+  std::set<std::string_view> reserved_services;
+  for (const QueuedAlert& entry : queue_) {
+    if (count_attempts(entry) == 0 && context_.can_prove_claim(entry.record.claim) &&
+        is_vouched(entry) && get_time() < entry.arrival_time + kMaxSingleSenderDelay)
+      reserved_services.insert(entry.alert.service);
+  }
   for (auto entry = queue_.begin(); entry != queue_.end(); ++entry) {
     if (entry->is_running) continue;
     const Account& account = context_.get_account(entry->record.origin_id);
     if (!await_time(get_start_time(*entry, account))) continue;
+    // A probable forgery must not take the slot while a better alert waits for its second sender.
+    if (reserved_services.contains(entry->alert.service) &&
+        select_budget(*entry, account) != CheckBudget::Unlimited) {
+      schedule_run(kMaxSingleSenderDelay);
+      continue;
+    }
     const Rank rank = get_rank(*entry, account);
     if (best_entry == queue_.end() || rank < best_rank) {
       best_entry = entry;
@@ -413,7 +504,7 @@ bool CheckScheduler::start_next_check() {
 
   Account& account = context_.get_account(best_entry->record.origin_id);
   const CheckBudget budget = select_budget(*best_entry, account);
-  budgets_.take_token(budget, account);
+  budgets_.take_token(budget, account, best_entry->alert.service, has_seen_forgery());
   const bool is_probe = has_sandbox_failure(*best_entry);
   if (!is_probe) static_cast<void>(variant_budget_.try_take_tokens(get_time()));
   // A forgery uses up a claim's check only if it is on its way to hosts that can refute it.
@@ -426,6 +517,7 @@ bool CheckScheduler::start_next_check() {
       std::ranges::find(queue_, best_entry->record.alert_id,
                         [](const QueuedAlert& copy) { return copy.record.alert_id; });
   attempt.queue_duration = get_time() - oldest_copy->arrival_time;
+  attempt.sender_id = oldest_copy->unchecked_sender_id.value_or(oldest_copy->record.origin_id);
   running_checks_.push_back({++last_check_id_, best_entry, get_time(), attempt, budget});
   ++context_.counters.check_count;
   context_.host.start_check(last_check_id_, best_entry->record.alert_id, best_entry->alert,
@@ -440,11 +532,18 @@ TimePoint CheckScheduler::get_start_time(const QueuedAlert& entry, const Account
     time = std::max(
         time, proof.time + (claim_key == entry.claim_key ? kSameClaimPause : kSameServicePause));
   }
-  if (has_sandbox_failure(entry)) return time;
+  if (has_sandbox_failure(entry) || entry.source == AlertSource::Unchecked) return time;
   if (is_expedited(entry.alert.service)) return std::max(time, entry.min_retry_time);
   time = std::max(time, entry.retry_time);
-  if (entry.source != AlertSource::Relay && !entry.was_inconclusive && !has_several_senders(entry))
+  if (entry.source != AlertSource::Relay && !entry.was_inconclusive &&
+      !has_several_senders(entry)) {
     time = std::max(time, single_sender_start_time_);
+    if (has_seen_forgery() && context_.runs_claimed_build(entry.record.claim)) {
+      time =
+          std::max(time, entry.arrival_time +
+                             std::min(recent_check_duration_ / kRaceDelayDivisor, kMaxRaceDelay));
+    }
+  }
   // A hostile host can sign a true alert, so a relayed alert is slowed by a penalty but not held.
   if (entry.source != AlertSource::Relay) {
     time = std::max({time, account.mute_end_time, account.next_check_time});
@@ -480,14 +579,17 @@ TimePoint CheckScheduler::get_slot_time(const QueuedAlert& entry, const Account&
   running_count += is_retry_running ? 1 : 0;
   auto slot_count = static_cast<std::int64_t>(context_.settings.max_concurrent_check_count);
   if (entry.source != AlertSource::ChosenPeer) --slot_count;
-  if (count_wasted_checks(account) > 0 || attempt.index > 0) slot_count = 1;
+  if (count_wasted_checks(account) > 0 || attempt.index > 0 ||
+      entry.source == AlertSource::Unchecked)
+    slot_count = 1;
   if (running_count > 0 && running_count >= slot_count) return kNever;
   return last_start_time +
          running_count * std::clamp(8 * recent_check_duration_, kMinOverlapDelay, kMaxOverlapDelay);
 }
 
 CheckBudget CheckScheduler::select_budget(const QueuedAlert& entry, const Account& account) const {
-  if (is_expedited(entry.alert.service) || has_sandbox_failure(entry))
+  if (is_expedited(entry.alert.service) || has_sandbox_failure(entry) ||
+      entry.source == AlertSource::Unchecked)
     return CheckBudget::Unlimited;
   if (const auto budget = select_second_chance_budget(entry, account)) return *budget;
   // A closed host waits for its chosen peers' alerts, and an honest peer may have stored variants.
@@ -543,11 +645,13 @@ CheckScheduler::Rank CheckScheduler::get_rank(const QueuedAlert& entry,
   const bool is_same_build = context_.runs_claimed_build(entry.record.claim);
   // A closed service retries one alert to the end, which soon shows whether forgers are at work.
   const bool is_depth_first = is_expedited(entry.alert.service);
+  // Among forgers an unchecked copy stands for two vouchers. A lie about that wins one check.
+  const bool is_unchecked = entry.source == AlertSource::Unchecked;
   return {std::min(count_wasted_checks(account), is_depth_first ? 1U : ~0U),
           is_same_build ? 0 : 1 + account.other_build_refutation_count.get_count(get_time()),
           is_depth_first ? ~count_attempts(entry) : count_attempts(entry),
-          static_cast<std::uint64_t>(entry.source),
-          ~queue_.count_origins(entry.record.alert_id),
+          static_cast<std::uint64_t>(is_unchecked ? AlertSource::ChosenPeer : entry.source),
+          ~(queue_.count_origins(entry.record.alert_id) + (is_unchecked ? 1 : 0)),
           entry.random_rank};
 }
 
@@ -555,17 +659,22 @@ CheckScheduler::Rank CheckScheduler::get_rank(const QueuedAlert& entry,
 // suffice: that takes a quarter of the chosen peers, all without a wasted check.
 CheckAttempt CheckScheduler::get_next_attempt(const QueuedAlert& entry) const {
   const std::uint32_t index = count_attempts(entry);
-  const auto is_priority_copy = [&](const QueuedAlert& copy) {
-    return copy.source == AlertSource::ChosenPeer && !copy.repeats_claim &&
-           copy.record.alert_id == entry.record.alert_id &&
-           count_wasted_checks(context_.get_account(copy.record.origin_id)) == 0;
-  };
-  if (index == 0 || !is_priority_copy(entry)) return {index};
+  if (index == 0 || !is_vouched(entry)) return {index};
+  return {index, 4 * count_vouchers(entry.record.alert_id) >= count_chosen_peers()};
+}
+
+bool CheckScheduler::is_vouched(const QueuedAlert& copy) const {
+  return copy.source == AlertSource::ChosenPeer && !copy.repeats_claim &&
+         !has_wasted_checks(copy.record.origin_id);
+}
+
+std::size_t CheckScheduler::count_vouchers(const AlertId& alert_id) const {
   std::unordered_set<HostId> sender_ids;
   for (const QueuedAlert& copy : queue_) {
-    if (is_priority_copy(copy)) sender_ids.insert(copy.record.origin_id);
+    if (copy.record.alert_id == alert_id && is_vouched(copy))
+      sender_ids.insert(copy.record.origin_id);
   }
-  return {index, 4 * sender_ids.size() >= count_chosen_peers()};
+  return sender_ids.size();
 }
 
 std::size_t CheckScheduler::count_chosen_peers() const {
@@ -593,11 +702,21 @@ void CheckScheduler::record_progress(const QueuedAlert& entry) {
 }
 
 void CheckScheduler::record_failed_check(QueuedAlert& entry, Verdict verdict, Duration duration) {
+  if (entry.source == AlertSource::Unchecked) {
+    VerdictTable::History& history = verdicts_.edit_history(entry.record.alert_id);
+    if (verdict == Verdict::Inconclusive) ++history.inconclusive_count;
+    history.is_unproven = verdict != Verdict::Inconclusive;
+    return;
+  }
   if (context_.runs_claimed_build(entry.record.claim) &&
       !has_wasted_checks(entry.record.origin_id)) {
     budgets_.record_first_wasted_check();
-    single_sender_start_time_ =
-        get_time() + std::min(kSingleSenderDelayFactor * duration, kMaxSingleSenderDelay);
+    // Many forgers start with the first. After a lull a long delay would mostly hold up a true
+    // alert.
+    if (!has_seen_forgery()) isolated_forgery_budget_.take_all_tokens(get_time());
+    const int factor =
+        isolated_forgery_budget_.try_take_tokens(get_time()) ? 1 : kSingleSenderDelayFactor;
+    single_sender_start_time_ = get_time() + std::min(factor * duration, kMaxSingleSenderDelay);
   }
   const bool is_open = context_.is_service_open(entry.alert.service);
   if (is_open || verdict == Verdict::Inconclusive) {
@@ -606,6 +725,12 @@ void CheckScheduler::record_failed_check(QueuedAlert& entry, Verdict verdict, Du
   }
   if (verdict == Verdict::Inconclusive) return record_inconclusive_check(entry, duration);
   if (!is_open) ++fruitless_check_count_;
+  if (!is_open && entry.source == AlertSource::Relay &&
+      refuted_origin_ids_.size() < kMaxRefutedOriginCount &&
+      !verdicts_.is_claim_checked(entry.claim_key) &&
+      !attested_alert_keys_.get_value(compute_alert_key(entry.record.alert_id))) {
+    refuted_origin_ids_.insert(entry.record.origin_id);
+  }
   record_unproven_alert(entry, verdict);
 }
 
@@ -624,7 +749,8 @@ void CheckScheduler::record_proof(const RunningCheck& check, const Claim& proven
   }
   forgery_count_.remove_events(count_attempts(entry));
   // An honest peer may have stored the bug under the ID of an earlier version.
-  if (claim_key != entry.claim_key) record_wasted_check(entry);
+  if (claim_key != entry.claim_key && entry.source != AlertSource::Unchecked)
+    record_wasted_check(entry);
 }
 
 void CheckScheduler::record_unproven_alert(const QueuedAlert& entry, Verdict verdict) {

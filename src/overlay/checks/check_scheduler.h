@@ -26,13 +26,22 @@ namespace tocsin::overlay {
 // had fewer than three fruitless checks in as many minutes, unless they are contested: those are
 // checked under a rate limit and in random order, so the hosts of one build share the work.
 //
-// A closed service defers nothing, and has no rate limit until suspects_liars(). While a service's
-// replicas fail, its alerts are deferred at no cost to their senders, and one is tried each second.
+// A slow check would delay every hop. So an alert that a chosen peer with a clean record vouches
+// for is passed on unchecked once its check has run for 5 ms. After a forgery it takes two. An idle
+// receiver starts its own check and passes the alert on at once. If such a check proves nothing,
+// the host does neither for 1 s, doubling up to 2 minutes, and nobody is blamed for an unchecked
+// copy. Proofs flood regardless.
+//
+// A closed service defers nothing, and has no rate limit until suspects_byzantine_peers(). While a
+// service's replicas fail, its alerts are deferred at no cost to their senders, and one is tried
+// each second.
 class CheckScheduler : public Component {
  public:
   struct Handlers {
     // An alert that claims the running build was dropped because a filter covers it.
     std::function<void(const Record&)> on_covered;
+    // The alert should be passed on before its verdict, except to `sender`, which may be this host.
+    std::function<void(const Record&, HostIndex sender)> on_unchecked_forward;
     // Alerts left the queue.
     std::function<void()> on_progress;
   };
@@ -47,6 +56,9 @@ class CheckScheduler : public Component {
   // Returns false if the alert is needed but the queue is full.
   [[nodiscard]] bool submit_alert(const Record& record, Alert alert, AlertSource source,
                                   bool is_relayed_onward);
+  [[nodiscard]] bool needs_unchecked_alert(const Record& offer, HostId sender_id) const;
+  // Requires needs_unchecked_alert().
+  void submit_unchecked_alert(Record record, Alert alert, HostId sender_id);
   // Returns the alert with the claim that it proved, or std::nullopt without proof.
   [[nodiscard]] std::optional<Record> finish_check(CheckId check_id, Verdict verdict,
                                                    const BugId& bug_id);
@@ -80,11 +92,11 @@ class CheckScheduler : public Component {
   // full.
   [[nodiscard]] bool is_suspended(const Record& record, AlertSource source) const;
   // True once an alert for this build was left unproven, any alert has hung in every immediate
-  // attempt, or 64 checks since the closure have found no new bug. That bounds what forgers cost a
-  // closed host.
-  [[nodiscard]] bool suspects_liars() const;
-  // True if an alert for the closed service has no verdict. Once suspects_liars(), only alerts
-  // count that arrived by `max_arrival_time` and need not wait for a budget.
+  // attempt, or since the closure 64 checks, or those of eight origins' relayed claims, have found
+  // no new bug. That bounds what forgers cost a closed host.
+  [[nodiscard]] bool suspects_byzantine_peers() const;
+  // True if an alert for the closed service has no verdict. Once suspects_byzantine_peers(), only
+  // alerts count that arrived by `max_arrival_time` and need not wait for a budget.
   [[nodiscard]] bool has_awaited_alert(std::string_view service, TimePoint max_arrival_time) const;
   // True if a check is running or could start within a second.
   [[nodiscard]] bool has_runnable_alerts() const;
@@ -107,7 +119,8 @@ class CheckScheduler : public Component {
     TimePoint start_time;
     CheckAttempt attempt;
     CheckBudget budget;
-    bool is_obsolete = false;  // The build changed after it started.
+    bool is_speculative = false;  // Its alert was passed on unchecked.
+    bool is_obsolete = false;     // The build changed after it started.
   };
   struct Proof {
     std::string service;
@@ -117,11 +130,14 @@ class CheckScheduler : public Component {
     TokenBucket<3, 60'000> deferred_budget;    // Checks that prove nothing drain it while open.
     TimePoint next_probe_time = kDistantPast;  // During a sandbox failure.
   };
-  enum class Disposition : std::uint8_t { Check, Defer, Drop };
+  enum class Disposition : std::uint8_t { Check, Defer, Drop, Discard };
   using Rank = std::array<std::uint64_t, 6>;  // The lowest runs first.
 
   void run() override;
   void remove_resolved_alerts();
+  // Whether an alert with this claim may be checked or passed on without a peer's proof.
+  [[nodiscard]] bool may_speculate(const Claim& claim) const;
+  void forward_unchecked_alerts();
   // True if only a verdict can tell this closed host that the alert needs no filter.
   [[nodiscard]] bool blocks_opening(const QueuedAlert& entry) const;
   // True if the alert is checked without a rate limit, whatever its source.
@@ -147,6 +163,9 @@ class CheckScheduler : public Component {
   [[nodiscard]] std::size_t count_chosen_peers() const;
   [[nodiscard]] Rank get_rank(const QueuedAlert& entry, const Account& account) const;
   [[nodiscard]] CheckAttempt get_next_attempt(const QueuedAlert& entry) const;
+  // True if the copy is from a chosen peer without a wasted check or a second alert for the claim.
+  [[nodiscard]] bool is_vouched(const QueuedAlert& copy) const;
+  [[nodiscard]] std::size_t count_vouchers(const AlertId& alert_id) const;
   [[nodiscard]] bool has_several_senders(const QueuedAlert& entry) const;
   [[nodiscard]] std::uint32_t count_wasted_checks(const Account& account) const;
   void record_progress(const QueuedAlert& entry);
@@ -176,7 +195,12 @@ class CheckScheduler : public Component {
   RecentCount false_claim_count_;
   RecentCount hanging_alert_count_;
   std::uint32_t fruitless_check_count_ = 0;  // For closed services, since the closure.
+  std::unordered_set<HostId>
+      refuted_origin_ids_;  // Of those, each with a relayed claim of its own.
   TimePoint single_sender_start_time_ = kDistantPast;
+  TokenBucket<3, 600> isolated_forgery_budget_;  // Wasted checks with a short delay.
+  RecentCount failed_speculation_count_;
+  TimePoint speculation_start_time_ = kDistantPast;
 
   CheckBudgets budgets_{context_};
   std::map<std::string, ServiceState, std::less<>> service_states_;

@@ -20,6 +20,9 @@ class AlertRouter {
   // proves that the sender is at fault.
   [[nodiscard]] Result<bool> route_record(HostIndex sender, AlertSource sender_type, LogKind log,
                                           Record record);
+  // `sender` is a chosen peer that is still checking the alert. An error proves that it is at
+  // fault.
+  [[nodiscard]] Result<> route_unchecked_alert(HostIndex sender, Record record);
   // True if this origin's copy of the alert already awaits a check.
   [[nodiscard]] bool has_queued_record(const Record& record) const {
     return checks_.get_queue().has_copy(record.alert_id, record.origin_id);
@@ -28,7 +31,7 @@ class AlertRouter {
   [[nodiscard]] bool is_suspended(const Record& record) const {
     return checks_.is_suspended(record, AlertSource::ChosenPeer);
   }
-  // Services for which a peer has sent an alert with a version above kMaxAlertVersion.
+  // Services for which a peer has sent an alert of an unknown version or type.
   [[nodiscard]] std::vector<std::string> list_newer_format_services() const;
   // Relays an alert that a local filter covers, if it may matter to another build.
   void relay_covered_record(const Record& record);
@@ -44,7 +47,10 @@ class AlertRouter {
   // Returns false if the log already has the record.
   bool append_verified_record(Record record, std::uint64_t claim_key);
   void detect_known_bug(const Record& record);
+  // Decompresses the alert at the sender's cost, and checks its ID.
+  [[nodiscard]] Result<> restore_alert(HostIndex sender, Record& record);
   // An alert in a newer format is unverifiable: it holds no gate, and is no fault of its sender.
+  // It is relayed like an alert for another build.
   void accept_newer_format(const Record& record);
   // True if this host or a connected peer runs the claimed build.
   [[nodiscard]] bool is_build_nearby(const Claim& claim) const;
@@ -58,7 +64,7 @@ class AlertRouter {
   std::unordered_set<std::uint64_t> verified_record_keys_;  // Of alert ID and claim.
   // Records with a valid signature that the scheduler has received, by record key and origin.
   BoundedMap<std::uint64_t, bool, 4096> submitted_statements_;
-  BoundedMap<std::uint64_t, bool, 1024> newer_format_records_;  // By record key.
+  BoundedMap<AlertId, bool, 1024> newer_format_alerts_;
   std::set<std::string> newer_format_services_;
 };
 

@@ -77,7 +77,6 @@ Result<bool> LogReceiver::receive_record(Peer& peer, LogKind log, Record record)
   sync.received_claim_key = compute_claim_key(record.claim);
   if (!record.encoded_alert.empty()) {
     remove_offer(sync, record.sequence);
-    record.alert_bytes = record.encoded_alert.size();
     const AlertSource source = classify_peer(peer, record.claim);
     return router_.route_record(peer.index, source, log, std::move(record));
   }

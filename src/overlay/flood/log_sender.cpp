@@ -8,6 +8,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
+// In a site that is 60% hostile, one host in 3,500 has no honest neighbour. By then most other
+// peers have the alert, so few fetch it.
+constexpr Duration kRepairLinkDelay = 20ms;
 // Repair waits until the flood is over.
 constexpr Duration kMinRepairDelay = 500ms;
 constexpr Duration kRepairJitter = 1200ms;
@@ -32,23 +35,27 @@ bool can_decode_alert(const Peer& peer, ByteView encoded_alert) {
 
 }  // namespace
 
-void LogSender::push_newest_record(LogKind log, const Bytes& encoded_alert) {
+void LogSender::push_newest_record(LogKind log, const Bytes& encoded_alert,
+                                   bool is_in_origin_site) {
   const std::uint64_t head = context_.logs[log].get_head();
   Record record = context_.logs[log].find_record(head).value();
+  record.is_in_origin_site = is_in_origin_site;
   if (record.signature.empty()) {
     // A fleet with one build never relays, so only the origin of an alert pays for a signature.
     const std::uint64_t build_key = compute_build_key(record.claim.service, record.claim.build_id);
     const auto may_relay = [&](const Peer& peer) {
       return peer.is_flooding() && !peer.runs_build(build_key);
     };
-    if (!bridged_services_.empty() || context_.settings.forwards_before_verifying ||
+    if (!bridged_services_.empty() || may_be_unknown_to_peers(encoded_alert) ||
         context_.peers.count_peers(may_relay) > 0) {
       context_.sign_record(log, record);
     }
   }
-  RecordBatch batch{log, head - 1, head, head, false, {record}};
-  batch.records[0].encoded_alert = encoded_alert;
-  const Bytes message = encode_message(std::move(batch));
+  const std::optional<Bytes> compressed_alert = compress_alert(encoded_alert);
+  if (is_in_origin_site && (compressed_alert ? *compressed_alert : encoded_alert).size() >
+                               context_.settings.max_wan_push_bytes)
+    origin_site_sequence_ = head;
+  std::array<Bytes, 2> messages;  // Plain and compressed, on demand.
   const std::uint64_t alert_key = std::hash<AlertId>{}(record.alert_id);
   const std::uint64_t claim_key = compute_claim_key(record.claim);
 
@@ -57,15 +64,39 @@ void LogSender::push_newest_record(LogKind log, const Bytes& encoded_alert) {
     SyncState& sync = peer->link.sync[log];
     const bool has_alert = sync.received_alert_key == alert_key;
     if (log == LogKind::Verified && has_equivalent_record(*peer, record, claim_key)) continue;
+    const bool is_compressed = compressed_alert && can_decode_alert(*peer, *compressed_alert);
+    const Bytes& transferred_alert = is_compressed ? *compressed_alert : encoded_alert;
     if (has_alert || !can_decode_alert(*peer, encoded_alert) ||
+        transferred_alert.size() > context_.settings.max_wan_push_bytes ||
         context_.network.get_queued_bytes(peer->index) >= kSendWatermarkBytes) {
       send_offers(*peer, log);
     } else {
+      Bytes& message = messages[is_compressed ? 1 : 0];
+      if (message.empty()) {
+        record.encoded_alert = transferred_alert;
+        message = encode_message(RecordBatch{log, head - 1, head, head, false, {record}});
+      }
       sync.announced_head = head;
       context_.send_encoded_message(*peer, message);
     }
   }
+  if (log == LogKind::Verified) {
+    repair_link_time_ = std::min(repair_link_time_, get_time() + kRepairLinkDelay);
+    schedule_run(repair_link_time_);
+  }
   schedule_repair();
+}
+
+void LogSender::push_unchecked_alert(const Record& record, HostIndex sender) {
+  const std::uint64_t build_key = compute_build_key(record.claim.service, record.claim.build_id);
+  const Bytes message = encode_message(UncheckedAlert{record});
+  for (const auto& peer : context_.peers) {
+    if (peer->is_flooding() && peer->index != sender && peer->runs_build(build_key) &&
+        peer->link.sync.verified.received_alert_key != std::hash<AlertId>{}(record.alert_id) &&
+        context_.network.get_queued_bytes(peer->index) < kSendWatermarkBytes) {
+      context_.send_encoded_message(*peer, message);
+    }
+  }
 }
 
 void LogSender::announce_records(LogKind log) {
@@ -124,6 +155,7 @@ Result<> LogSender::handle_fetch_request(Peer& peer, const FetchRequest& request
 }
 
 void LogSender::run() {
+  if (await_time(repair_link_time_)) offer_proofs_over_repair_links();
   if (await_time(repair_time_)) send_repair_offers();
   for (const auto& peer : context_.peers) {
     for (const LogKind log : kLogKinds) answer_requests(*peer, log);
@@ -146,6 +178,18 @@ void LogSender::send_repair_offers() {
     if (is_interested) send_offers(*peer, LogKind::Relayed);
   }
   bridged_services_.clear();
+}
+
+void LogSender::offer_proofs_over_repair_links() {
+  repair_link_time_ = kNever;
+  const Record record = context_.logs.verified.get_entries().back().to_offer();
+  const std::uint64_t claim_key = compute_claim_key(record.claim);
+  for (const auto& peer : context_.peers) {
+    if (peer->link.remote_state.interest == Interest::Repair && !peer->is_flooding() &&
+        !has_equivalent_record(*peer, record, claim_key)) {
+      send_offers(*peer, LogKind::Verified);
+    }
+  }
 }
 
 void LogSender::send_offers(Peer& peer, LogKind log) {
@@ -202,8 +246,14 @@ RecordBatch LogSender::load_requested_records(const Peer& peer, LogKind log,
     }
     const std::uint64_t build_key =
         compute_build_key(record->claim.service, record->claim.build_id);
-    if (!peer.runs_build(build_key)) context_.sign_record(log, *record);
+    if (!peer.runs_build(build_key) || may_be_unknown_to_peers(record->encoded_alert))
+      context_.sign_record(log, *record);
+    record->is_in_origin_site = log == LogKind::Verified && *sequence == origin_site_sequence_;
     byte_count += record->encoded_alert.size();
+    if (auto compressed_alert = compress_alert(record->encoded_alert);
+        compressed_alert && can_decode_alert(peer, *compressed_alert)) {
+      record->encoded_alert = std::move(*compressed_alert);
+    }
     batch.records.push_back(std::move(*record));
   }
   sequences.erase(sequences.begin(), sequence);

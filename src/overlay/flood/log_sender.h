@@ -4,15 +4,18 @@
 
 namespace tocsin::overlay {
 
-// Sends this host's logs to peers in its site: pushes new records over flood links, announces them
-// over repair links about a second later, and answers sync and fetch requests. A request is delayed
-// by the peer's budgets and by a full link, and is never dropped.
+// Sends this host's logs to peers in its site: pushes new records over flood links, offers a proof
+// over repair links 20 ms later, and offers every peer the rest about a second later. It answers
+// sync and fetch requests. A request is delayed by the peer's budgets and by a full link, and is
+// never dropped.
 class LogSender : public Component {
  public:
   using Component::Component;
 
   // Floods the newest record of a log, with its alert where the link allows.
-  void push_newest_record(LogKind log, const Bytes& encoded_alert);
+  void push_newest_record(LogKind log, const Bytes& encoded_alert, bool is_in_origin_site = false);
+  // Sends flood peers that run the claimed build, except `sender`, an alert without a verdict.
+  void push_unchecked_alert(const Record& record, HostIndex sender);
   // Offers flood peers every record that they have not been told of.
   void announce_records(LogKind log);
   // Makes the next repair include the peers that run another build of `service`, which the peers
@@ -32,12 +35,16 @@ class LogSender : public Component {
   void run() override;
   void schedule_repair();
   void send_repair_offers();
+  void offer_proofs_over_repair_links();
   void send_offers(Peer& peer, LogKind log);
   void answer_requests(Peer& peer, LogKind log);
   [[nodiscard]] RecordBatch load_requested_records(const Peer& peer, LogKind log,
                                                    std::vector<std::uint64_t>& sequences);
 
   TimePoint repair_time_ = kNever;
+  TimePoint repair_link_time_ = kNever;
+  // Of the newest verified alert of this site that was too large to push.
+  std::uint64_t origin_site_sequence_ = 0;
   std::vector<ServiceKeys> bridged_services_;
 };
 

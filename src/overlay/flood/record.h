@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "common/bytes.h"
+#include "overlay/flood/alert_format.h"
 #include "overlay/topology/membership.h"
 #include "overlay/types.h"
 #include "overlay/wan/alert_digest.h"
@@ -40,6 +41,8 @@ struct Record {
   Bytes signature;       // By the origin, over encode_statement(). Needed only for relaying.
   Bytes encoded_alert;
   std::uint32_t alert_bytes = 0;  // A hint for scheduling the fetch. Zero if unknown.
+  // A hint over links: the alert has not crossed the WAN, so other sites probably lack it.
+  bool is_in_origin_site = false;
 
   bool operator==(const Record&) const = default;
 };
@@ -63,18 +66,5 @@ using AlertKey = wan::IndexHash;
 [[nodiscard]] std::uint64_t compute_record_key(const Record& record);
 // The bytes that the origin signs. The verification key identifies the origin.
 [[nodiscard]] Bytes encode_statement(const Record& record);
-
-// The format version, or 0 if encoded_alert is too short to have one.
-[[nodiscard]] inline std::uint8_t get_alert_version(ByteView encoded_alert) {
-  constexpr std::size_t kVersionOffset = 4;
-  return encoded_alert.size() > kVersionOffset
-             ? static_cast<std::uint8_t>(encoded_alert[kVersionOffset])
-             : 0;
-}
-
-// Whether every host of this peer protocol decodes the alert.
-[[nodiscard]] inline bool is_universal_alert(ByteView encoded_alert) {
-  return get_alert_version(encoded_alert) <= 2;
-}
 
 }  // namespace tocsin::overlay

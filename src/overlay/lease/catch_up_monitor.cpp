@@ -32,7 +32,7 @@ CatchUpState CatchUpMonitor::get_local_state(const LocalService* service) const 
     }
   }
   // Among forgeries, a true alert may be waiting for a budget.
-  if (checks_.suspects_liars() && checks_.has_runnable_alerts())
+  if (checks_.suspects_byzantine_peers() && checks_.has_runnable_alerts())
     state.awaited = std::max(state.awaited, Awaited::Listing);
   return state;
 }

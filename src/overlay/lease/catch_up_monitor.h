@@ -30,6 +30,7 @@ class CatchUpMonitor {
     return wan_.catch_up_with(witness, alert_digest, services);
   }
   void report_pending_timeout() { wan_.reconciler.report_pending_timeout(); }
+  void set_fleet_closed(bool is_closed) { wan_.reconciler.set_fleet_closed(is_closed); }
   // This host has proved a bug of a running build for the first time.
   void record_new_bug() { new_bug_time_ = context_.current_time; }
 

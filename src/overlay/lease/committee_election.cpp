@@ -146,8 +146,8 @@ void CommitteeElection::announce_epoch() {
   announced_hosts_.clear();
   if (context_.random.draw_index(2) == 0) announced_hosts_.push_back(state_.draw_host(witnesses));
   while (announced_hosts_.size() < kAnnouncedHostCount) {
-    announced_hosts_.push_back(state_.draw_host(
-        state_.get_layout().get_cell_hosts(context_.random.draw_index(state_.plans.size()))));
+    announced_hosts_.push_back(state_.draw_host(state_.get_layout().get_cell_hosts(
+        context_.random.draw_index(state_.get_layout().get_cell_count()))));
   }
   state_.send_datagram(announced_hosts_, EpochNotice{state_.epoch});
 }

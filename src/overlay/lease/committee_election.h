@@ -17,7 +17,7 @@ class CommitteeElection {
  public:
   explicit CommitteeElection(SharedState& state) : state_(state), context_(state.context) {}
 
-  // Required after Context::membership changes.
+  // Required after the committees change.
   void reset_votes() { votes_.clear(); }
   void run_tick();
   // Reports the epoch in any sealed datagram, and asks for the proof of a higher one.

@@ -5,6 +5,7 @@ namespace tocsin::overlay::lease {
 DatagramSecurity get_security(const Datagram& datagram) {
   const bool proves_its_origin = std::holds_alternative<HeartbeatBundle>(datagram) ||
                                  std::holds_alternative<ForwardedHeartbeats>(datagram) ||
+                                 std::holds_alternative<FeedHeartbeat>(datagram) ||
                                  std::holds_alternative<StatementReply>(datagram);
   return proves_its_origin ? DatagramSecurity::Plain : DatagramSecurity::Sealed;
 }

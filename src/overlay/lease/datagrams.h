@@ -56,7 +56,7 @@ struct Statement {
   TOCSIN_WIRE_FIELDS(content, signature);
 };
 
-// From a witness to any host of another cell. Plain.
+// From a witness or carrier to any host of another cell. Plain.
 struct HeartbeatBundle {
   std::vector<Heartbeat> heartbeats;
   TOCSIN_WIRE_FIELDS(heartbeats);
@@ -68,7 +68,8 @@ struct ForwardedHeartbeats {
   TOCSIN_WIRE_FIELDS(heartbeats);
 };
 
-// Asks a host of the same site for a HeartbeatList, and brings it heartbeats to pass on.
+// Asks a host of the same site for a HeartbeatList, and brings it heartbeats to pass on. A host of
+// another site answers with a HeartbeatBundle.
 struct HeartbeatPoll {
   Epoch epoch = 0;
   std::vector<Heartbeat> heartbeats;
@@ -167,10 +168,23 @@ struct AgreementReply {
   TOCSIN_WIRE_FIELDS(poll_id);
 };
 
-using Datagram =
-    std::variant<HeartbeatBundle, ForwardedHeartbeats, HeartbeatPoll, HeartbeatList, RoundCall,
-                 StatementDemand, StatementRequest, StatementReply, StatementBatch, BoostRequest,
-                 EpochVotes, EpochNotice, AgreementRequest, AgreementReply>;
+// From a carrier to the witnesses of its stripe.
+struct FeedRequest {
+  TOCSIN_WIRE_FIELDS();
+};
+
+inline constexpr Duration kFeedRequestInterval = std::chrono::seconds(1);
+
+// From a witness to a carrier. Plain.
+struct FeedHeartbeat {
+  Heartbeat heartbeat;
+  TOCSIN_WIRE_FIELDS(heartbeat);
+};
+
+using Datagram = std::variant<HeartbeatBundle, ForwardedHeartbeats, HeartbeatPoll, HeartbeatList,
+                              RoundCall, StatementDemand, StatementRequest, StatementReply,
+                              StatementBatch, BoostRequest, EpochVotes, EpochNotice,
+                              AgreementRequest, AgreementReply, FeedRequest, FeedHeartbeat>;
 
 // Other first bytes belong to the flood.
 [[nodiscard]] inline bool is_lease_datagram(ByteView payload) {

@@ -43,6 +43,13 @@ void FleetPoll::start_poll() {
   schedule_run(poll.next_request_time);
 }
 
+void FleetPoll::update_hosts(const HostMapping& mapping) {
+  if (!poll_) return;
+  for (const HostIndex previous_host : std::exchange(poll_->pending_hosts, {})) {
+    if (const auto host = mapping.find_host(previous_host)) poll_->pending_hosts.push_back(*host);
+  }
+}
+
 void FleetPoll::handle_request(HostIndex sender, const AgreementRequest& request) {
   if (!is_witness(sender) || !is_sampled(context_.self)) return;
   const Membership& membership = *context_.membership;

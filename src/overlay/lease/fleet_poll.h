@@ -20,6 +20,7 @@ class FleetPoll : public Component {
   // Does nothing if the poll has started, or if this host is not a witness.
   void start_poll();
   void cancel_poll() { poll_.reset(); }
+  void update_hosts(const HostMapping& mapping);
   // True if the hosts that agree include an honest one outside any third of the fleet.
   [[nodiscard]] bool has_agreement() const { return poll_ && poll_->missing_count == 0; }
 

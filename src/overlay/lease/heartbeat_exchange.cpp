@@ -17,6 +17,9 @@ constexpr Duration kCriticalRemainder = 3 * kTick;
 // ample. A lease that only polls renew falls below kAmpleRemainder within this many ticks.
 constexpr std::size_t kMaxWitnessPollTickCount = 4;
 
+constexpr std::size_t kParentCandidateCount = 4;
+// Each broadcast wakes every relay, and a host of a small cell gets many bundles per tick.
+constexpr Duration kMinBroadcastInterval = kTick / 2;
 constexpr Duration kRedundancyRetention = 10s;
 // A lease that stays low for longer has a cause on the WAN.
 constexpr std::size_t kLocalRepairTickCount = 2;
@@ -39,16 +42,17 @@ void HeartbeatExchange::run_tick() {
   const bool is_starting_late = state_.is_late() && current_time < last_closed_time_ + 5s;
   if (low_tick_count_ > kLocalRepairTickCount && !is_starting_late)
     state_.low_lease_time = current_time;
-  is_starved_ = is_low || (!context_.is_lease_open && !state_.is_late()) ||
-                current_time < redundancy_end_time_;
+  is_starved_ = is_low || current_time < redundancy_end_time_;
   // A cell that asks this witness for a boost also depends on the heartbeats that it repeats.
   is_redundant_ = is_starved_ || current_time < state_.boost_end_time;
 
   const std::size_t relay_count = state_.relays.size();
-  if (std::exchange(is_parent_awaited_, false) || parent_index_ >= relay_count) {
-    parent_index_ = is_inner_node() ? (parent_index_ + 1) % relay_count
-                                    : context_.random.draw_index(relay_count);
+  if (parent_index_ >= relay_count) {
+    parent_index_ = is_inner_node() ? 0 : context_.random.draw_index(relay_count);
+  } else if (is_parent_awaited_) {
+    replace_parent();
   }
+  is_parent_awaited_ = false;
   // A handover ends by the current committee's evidence, even if the previous one's is ample.
   const bool is_own_heartbeat_due =
       ++ticks_since_poll_ >= kMaxWitnessPollTickCount && state_.table.find_own_entry() != nullptr;
@@ -63,7 +67,8 @@ void HeartbeatExchange::receive_heartbeats(std::span<const Heartbeat> heartbeats
   if (heartbeats.empty()) return;
   state_.table.add_heartbeats(heartbeats, WitnessTable::Source::NewToCell);
   has_unpushed_heartbeats_ = true;
-  if (is_redundant_) broadcast_heartbeats();
+  if (is_redundant_ && context_.current_time >= broadcast_time_ + kMinBroadcastInterval)
+    broadcast_heartbeats();
 }
 
 void HeartbeatExchange::handle_poll(HostIndex host, const HeartbeatPoll& poll) {
@@ -104,7 +109,7 @@ void HeartbeatExchange::handle_list(HostIndex host, const HeartbeatList& list) {
 }
 
 bool HeartbeatExchange::sends_bundles() const {
-  return state_.plans.size() > 1 && state_.table.find_own_entry() != nullptr;
+  return state_.has_other_cells() && state_.table.find_own_entry() != nullptr;
 }
 
 bool HeartbeatExchange::is_inner_node() const {
@@ -128,7 +133,7 @@ std::vector<HostIndex> HeartbeatExchange::select_poll_targets(Duration remainder
     targets.push_back(state_.draw_host(state_.relays));
     if (is_starved_) random_host_count = is_inner_node() ? 3 : 1;
     // A relay that became its own parent is outside the tree if an earlier relay has returned.
-    if (low_tick_count_ > 0 && parent_index_ > 0 && state_.relays[parent_index_] == context_.self)
+    if (low_tick_count_ > 0 && parent_index_ > 0 && is_root())
       targets.push_back(state_.draw_host(std::span(state_.relays).first(parent_index_)));
   } else if (is_inner_node() && parent_index_ > 0 && context_.random.draw_index(8) == 0) {
     targets.push_back(state_.draw_host(std::span(state_.relays).first(parent_index_)));
@@ -139,6 +144,21 @@ std::vector<HostIndex> HeartbeatExchange::select_poll_targets(Duration remainder
   std::erase(targets, context_.self);
   if (is_parent_awaited_) std::erase(targets, state_.relays[parent_index_]);
   return targets;
+}
+
+// A machine or rack that fails takes many relays with it, so several are tried at once. The first
+// that answers wins in handle_list().
+void HeartbeatExchange::replace_parent() {
+  const std::size_t relay_count = state_.relays.size();
+  const auto advance_index = [&] {
+    parent_index_ = is_inner_node() ? (parent_index_ + 1) % relay_count
+                                    : context_.random.draw_index(relay_count);
+  };
+  advance_index();
+  for (std::size_t count = 1; count < kParentCandidateCount && !is_root(); ++count) {
+    state_.send_datagram(state_.relays[parent_index_], HeartbeatPoll{state_.epoch});
+    advance_index();
+  }
 }
 
 void HeartbeatExchange::poll_parent() {
@@ -171,6 +191,7 @@ void HeartbeatExchange::broadcast_heartbeats() {
     }
   }
   if (forwarded.heartbeats.empty()) return;
+  broadcast_time_ = context_.current_time;
   if (is_starved_ && !state_.is_late())
     return state_.send_datagram(state_.relays, std::move(forwarded));
   state_.send_to_some_relays(++broadcast_count_, std::move(forwarded));

@@ -19,11 +19,17 @@ class HeartbeatExchange {
   void receive_heartbeats(std::span<const Heartbeat> heartbeats);
   void handle_poll(HostIndex host, const HeartbeatPoll& poll);
   void handle_list(HostIndex host, const HeartbeatList& list);
+  // True if no earlier relay is useful to this host.
+  [[nodiscard]] bool is_root() const {
+    return parent_index_ < state_.relays.size() && state_.relays[parent_index_] == context_.self;
+  }
+  [[nodiscard]] bool is_starved() const { return is_starved_; }
 
  private:
   [[nodiscard]] bool sends_bundles() const;
   [[nodiscard]] bool is_inner_node() const;
   [[nodiscard]] std::vector<HostIndex> select_poll_targets(Duration remainder);
+  void replace_parent();
   void poll_parent();
   void broadcast_heartbeats();
 
@@ -37,6 +43,7 @@ class HeartbeatExchange {
   std::size_t broadcast_count_ = 0;
   std::size_t low_tick_count_ = 0;
   std::size_t ticks_since_poll_ = 0;  // Of the parent.
+  TimePoint broadcast_time_ = kDistantPast;
   TimePoint last_closed_time_;
   TimePoint redundancy_end_time_;
 };

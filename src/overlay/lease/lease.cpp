@@ -31,18 +31,33 @@ void Lease::start(Duration delay) {
   state_.clock_origin = get_time() - context_.random.draw_duration(kTick);
   tick_time_ = state_.get_next_tick_time();
   state_.table.restore_committee();
-  handle_membership_change();
+  restart_committees();
   close_lease();
   context_.lease_close_time += delay;
 }
 
+// Hosts that join are not counted, so most revisions of a roster change nothing but the indexes.
 void Lease::handle_membership_change() {
+  const auto previous = std::exchange(membership_, context_.membership);
+  const HostMapping mapping{*previous, *membership_};
+  relay_.update_hosts(mapping);
+  witness_.update_hosts(mapping);
+  if (previous->get_version() != membership_->get_version() ||
+      previous->get_layout().get_committee_key() != state_.get_layout().get_committee_key()) {
+    return restart_committees();
+  }
+  state_.table.update_hosts();
+  state_.update_plans();
+  survey_.update_hosts(mapping);
+  fleet_poll_.update_hosts(mapping);
+}
+
+void Lease::restart_committees() {
   state_.set_epoch(0);
   survey_.reset_relays();
   fleet_poll_.cancel_poll();
   election_.reset_votes();
   relay_.reset_rounds();
-  witness_.reset_destinations();
   witness_.release_heartbeat();
   client_.reset_backoff();
   evaluation_time_ = get_time();
@@ -114,6 +129,7 @@ void Lease::fill_status(NodeStatus& status, TimePoint current_time) const {
     status.lease_state = LeaseState::CatchingUp;
   }
   status.lease_deadline = deadline_;
+  status.agent_delay = std::max(max_tick_delay_, current_time - tick_time_);
   for (const LocalService& service : context_.services) {
     if (!service.is_open && contact_time_ <= current_time - kOverdueDelay)
       status.overdue_services.push_back(service.build.service);
@@ -164,6 +180,11 @@ void Lease::run() {
 }
 
 void Lease::run_tick() {
+  if (get_time() - tick_time_ >= max_tick_delay_ ||
+      get_time() > max_tick_delay_time_ + kLeaseDuration) {
+    max_tick_delay_ = get_time() - tick_time_;
+    max_tick_delay_time_ = get_time();
+  }
   state_.lateness =
       std::clamp<Duration>(get_time() - tick_time_, state_.lateness * 7 / 8, 2 * kTick);
   tick_time_ = state_.get_next_tick_time();
@@ -173,8 +194,10 @@ void Lease::run_tick() {
   witness_.release_heartbeat();
   survey_.run_tick();
   exchange_.run_tick();
+  if (exchange_.is_root()) carrier_.run_tick(exchange_.is_starved());
   client_.demand_statements();
   relay_.maintain_boost();
+  remote_poll_.run_tick(relay_.get_demand_count());
   election_.run_tick();
 }
 
@@ -189,6 +212,11 @@ void Lease::dispatch_datagram(HostIndex sender, Datagram& datagram) {
     exchange_.receive_heartbeats(bundle->heartbeats);
   } else if (const auto* forwarded = std::get_if<ForwardedHeartbeats>(&datagram)) {
     state_.table.add_heartbeats(forwarded->heartbeats, WitnessTable::Source::Forwarded);
+  } else if (const auto* feed = std::get_if<FeedHeartbeat>(&datagram)) {
+    exchange_.receive_heartbeats({&feed->heartbeat, 1});
+    carrier_.handle_feed(*feed);
+  } else if (std::holds_alternative<FeedRequest>(datagram)) {
+    witness_.handle_feed_request(sender);
   } else if (const auto* reply = std::get_if<StatementReply>(&datagram)) {
     relay_.handle_reply(*reply);
   } else if (const auto* request = std::get_if<StatementRequest>(&datagram)) {
@@ -208,6 +236,8 @@ void Lease::dispatch_datagram(HostIndex sender, Datagram& datagram) {
     fleet_poll_.handle_reply(sender, *agreement);
   } else if (context_.membership->is_same_site(context_.self, sender)) {
     dispatch_site_datagram(sender, datagram);
+  } else if (std::holds_alternative<HeartbeatPoll>(datagram)) {
+    remote_poll_.handle_poll(sender);
   }
 }
 
@@ -239,14 +269,16 @@ void Lease::detect_lapse() {
 
 void Lease::try_open_gates() {
   update_attestations();
-  const bool has_margin = state_.table.compute_deadline() >= get_time() + kMinOpeningRemainder;
-  bool is_opening = context_.services.empty() && is_caught_up(nullptr) && has_margin;
+  const auto has_margin = [this] {
+    return state_.table.compute_deadline() >= get_time() + kMinOpeningRemainder;
+  };
+  bool is_opening = context_.services.empty() && is_caught_up(nullptr) && has_margin();
   bool awaits_alerts = false;
   for (LocalService& service : context_.services) {
     if (service.is_open) continue;
     if (!is_caught_up(&service)) {
       awaits_alerts = true;
-    } else if (has_margin && !catch_up_.has_unenforced_proof(service)) {
+    } else if (has_margin() && !catch_up_.has_unenforced_proof(service)) {
       service.is_open = is_opening = true;
     }
   }
@@ -265,12 +297,16 @@ void Lease::update_attestations() {
   for (const LocalService& service : context_.services) {
     if (!service.is_open && catch_up_.can_catch_up(service)) closed_services |= service.mask;
   }
+  std::size_t attested_count = 0;
+  std::size_t serving_count = 0;
   for (WitnessEntry& entry : state_.table.get_entries()) {
     Attestation& attestation = entry.attestation;
     // A witness that served before the contact may have been cut off together with this host.
     if (attestation.arrival_time + kLeaseDuration <= std::min(contact_time_, get_time()))
       attestation.is_serving = false;
     if (!state_.table.is_attested(entry)) continue;
+    ++attested_count;
+    serving_count += attestation.is_serving ? 1 : 0;
     wan::PendingServices& pending = attestation.pending;
     pending.intersect({closed_services, closed_services});
     if (pending.awaited == 0) continue;
@@ -278,6 +314,9 @@ void Lease::update_attestations() {
         catch_up_.catch_up_with(entry.host, attestation.alert_digest, pending.awaited));
     if (pending.awaited != 0) evaluation_time_ = get_time() + kCatchUpPollInterval;
   }
+  // Hostile witnesses alone can neither cause nor prevent a majority.
+  catch_up_.set_fleet_closed(state_.get_layout().has_carriers() &&
+                             2 * serving_count < attested_count);
   const bool has_contact =
       std::ranges::any_of(state_.table.get_committees(), [&](const auto& committee) {
         return count_attestations(committee, 0, {}).caught_up_count >= committee.quorum;

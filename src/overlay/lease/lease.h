@@ -1,5 +1,6 @@
 #pragma once
 
+#include "overlay/lease/carrier.h"
 #include "overlay/lease/catch_up_monitor.h"
 #include "overlay/lease/committee_election.h"
 #include "overlay/lease/fleet_poll.h"
@@ -7,6 +8,7 @@
 #include "overlay/lease/opening_rule.h"
 #include "overlay/lease/relay.h"
 #include "overlay/lease/relay_survey.h"
+#include "overlay/lease/remote_poll.h"
 #include "overlay/lease/statement_client.h"
 #include "overlay/lease/witness.h"
 
@@ -36,6 +38,7 @@ class Lease : public Component {
 
  private:
   void run() override;
+  void restart_committees();
   void run_tick();
   void dispatch_datagram(HostIndex sender, Datagram& datagram);
   void dispatch_site_datagram(HostIndex sender, Datagram& datagram);
@@ -56,17 +59,22 @@ class Lease : public Component {
   void set_deadline(TimePoint deadline);
 
   CatchUpMonitor& catch_up_;
+  std::shared_ptr<const Membership> membership_ = context_.membership;  // Of the roles' indexes.
   SharedState state_;
   Witness witness_{state_};
   Relay relay_{state_};
   StatementClient client_{state_};
   HeartbeatExchange exchange_{state_};
+  Carrier carrier_{state_};
+  RemotePoll remote_poll_{state_};
   RelaySurvey survey_{state_};
   CommitteeElection election_{state_};
   FleetPoll fleet_poll_{context_, state_, catch_up_};
 
   TimePoint deadline_;  // The guard's.
   TimePoint tick_time_;
+  Duration max_tick_delay_{};
+  TimePoint max_tick_delay_time_ = kDistantPast;
   TimePoint evaluation_time_ = kNever;
   bool is_list_awaited_ = false;     // No HeartbeatList has arrived in this tick.
   TimePoint contact_time_ = kNever;  // While closed: since when a quorum has statements.

@@ -46,6 +46,19 @@ void Relay::reset_rounds() {
   schedule_run(periodic_round_time_);
 }
 
+void Relay::update_hosts(const HostMapping& mapping) {
+  mapping.update_keys(demands_);
+  for (Round& round : rounds_) {
+    // A removed host keeps its leaf. This host ignores the batches for that nonce.
+    for (auto& [host, demand] : round.demands)
+      host = mapping.find_host(host).value_or(context_.self);
+    for (const auto& [cookie, previous_host] : std::exchange(round.pending_witnesses, {})) {
+      if (const auto host = mapping.find_host(previous_host))
+        round.pending_witnesses[cookie] = *host;
+    }
+  }
+}
+
 void Relay::handle_demand(HostIndex host, StatementDemand demand) {
   if (!state_.is_relay(context_.self) ||
       (demands_.size() >= kMaxRoundHostCount && !demands_.contains(host))) {
@@ -139,7 +152,7 @@ void Relay::take_turn() {
     demand.is_called = demand.arrival_time < get_time() - kMinRoundInterval;
     if (demand.is_called) called_hosts.push_back(host);
   }
-  is_refresh_ = false;
+  is_periodic_ = is_refresh_ = false;
   request_budget_ = state_.get_plan().round_request_count;
   awaited_count_ = called_hosts.size();
   request_time_ = called_hosts.empty() ? get_time() : get_time() + kCallWindow;
@@ -149,6 +162,7 @@ void Relay::take_turn() {
 void Relay::start_periodic_round() {
   periodic_round_time_ = get_time() + scale_interval(kPeriodicRoundInterval);
   if (!state_.is_relay(context_.self)) return;
+  is_periodic_ = true;
   is_refresh_ = context_.is_lease_open && context_.random.draw_index(kRefreshDivisor) == 0;
   // Urgent rounds use the cell's whole budget.
   request_budget_ =
@@ -178,6 +192,7 @@ void Relay::send_requests() {
   if (demands.empty()) return;
 
   ++context_.counters.statement_round_count;
+  ++round_count_;
   Round& round =
       rounds_.emplace_back(Round{get_time(), is_refresh_, std::move(demands), NonceTree(nonces)});
   std::vector<WitnessEntry*> witnesses;
@@ -211,7 +226,7 @@ void Relay::send_requests() {
 }
 
 std::vector<RequestRate> Relay::select_request_rates() const {
-  std::vector<RequestRate> rates(state_.plans.size(), RequestRate::Open);
+  std::vector<RequestRate> rates(state_.get_layout().get_cell_count(), RequestRate::Open);
   if (!state_.is_urgent && context_.is_lease_open) return rates;
   if (context_.is_lease_open && !state_.has_just_opened())
     return std::vector(rates.size(), RequestRate::FleetClosed);
@@ -257,6 +272,9 @@ Duration Relay::estimate_sweep_interval(std::span<WitnessEntry* const> witnesses
 
 std::size_t Relay::take_requests(WitnessEntry& entry, RequestRate rate, Duration sweep_interval,
                                  std::size_t max_count) {
+  // The credit that idle relays have saved would be too much if hundreds of cells spent it at once.
+  if (state_.get_layout().has_carriers() && !is_periodic_)
+    return max_count > 0 && is_request_scheduled(entry) ? 1 : 0;
   const Duration interval = state_.get_request_interval(state_.get_cell(), entry.cell, rate);
   // Relays that start together must not all spend a long interval's request at once.
   if (entry.request_limiter.is_unused()) {
@@ -268,6 +286,19 @@ std::size_t Relay::take_requests(WitnessEntry& entry, RequestRate rate, Duration
     ++count;
   }
   return count;
+}
+
+// Relays that take their turns in the order of rank ask a witness at even intervals.
+bool Relay::is_request_scheduled(const WitnessEntry& entry) const {
+  const CellIndex cell = state_.get_cell();
+  const std::size_t relay_count = state_.count_relays(cell);
+  const Duration interval =
+      state_.get_request_interval(cell, entry.cell, RequestRate::Open) / relay_count;
+  const Duration round_interval = state_.get_plan().round_interval;
+  const std::size_t turn =
+      round_count_ * relay_count + state_.get_layout().get_rank(context_.self) % relay_count;
+  const Duration phase(mix_bits(entry.host_id + cell) % interval.count());
+  return (phase + turn * round_interval) % interval < round_interval;
 }
 
 void Relay::schedule_delivery(Round& round) {
@@ -314,7 +345,7 @@ bool Relay::is_boost_due() const {
                                      get_time() < boost_time_ + kBoostRetention
                                  ? kBoostRetention
                                  : kBoostDuration / 4;
-  return context_.is_lease_open && state_.plans.size() > 1 &&
+  return context_.is_lease_open && state_.has_other_cells() &&
          get_time() < state_.low_lease_time + retention && get_time() >= boost_time_ + interval &&
          state_.is_relay(context_.self);
 }
@@ -323,9 +354,10 @@ void Relay::send_boost_requests() {
   const CellPlan& plan = state_.get_plan();
   const auto entries = state_.table.get_entries();
   if (unsent_boost_count_ == 0) {
-    unsent_boost_count_ = std::min(
-        entries.size(),
-        std::max(plan.round_request_count, kBoostCopyCount * entries.size() / plan.relay_count));
+    unsent_boost_count_ =
+        std::min(entries.size(),
+                 std::max(plan.round_request_count, kBoostCopyCount * entries.size() /
+                                                        state_.count_relays(state_.get_cell())));
   }
   used_turn_time_ = get_time();
   for (std::size_t budget = plan.round_request_count; budget > 0 && unsent_boost_count_ > 0;
@@ -335,7 +367,8 @@ void Relay::send_boost_requests() {
     --budget;
     // Like statement requests, they are thinned out to what the witness's cell can receive.
     const Duration interval =
-        state_.get_request_interval(state_.get_cell(), entry.cell, RequestRate::Open);
+        state_.get_request_interval(state_.get_cell(), entry.cell, RequestRate::Open) *
+        (state_.get_layout().is_carried(state_.get_cell()) ? 2 : 1);
     if (context_.random.draw_duration(interval) < scale_interval(kLowLeaseBoostInterval) / 2) {
       state_.send_datagram(entry.host, BoostRequest{});
     }
@@ -348,7 +381,7 @@ void Relay::send_boost_requests() {
 Duration Relay::scale_interval(Duration cell_interval) const {
   // Substitutes may act beside all other relays, so each has half a share.
   if (state_.get_layout().get_rank(context_.self) >= kRelayCount) cell_interval *= 2;
-  return cell_interval * static_cast<Duration::rep>(state_.get_plan().relay_count);
+  return cell_interval * static_cast<Duration::rep>(state_.count_relays(state_.get_cell()));
 }
 
 }  // namespace tocsin::overlay::lease

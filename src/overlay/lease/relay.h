@@ -18,17 +18,20 @@ class Relay : public Role {
  public:
   using Role::Role;
 
-  // Required at start, and after Context::membership changes.
+  // Required at start, and after the committees change.
   void reset_rounds();
+  void update_hosts(const HostMapping& mapping);
   // Required when the lease closes. A hostile host may have timed its demands to bunch the turns.
   void restart_turns() {
     turn_time_ = kNever;
     used_turn_time_ = kDistantPast;
+    round_count_ = 0;
   }
   void handle_demand(HostIndex host, StatementDemand demand);
   void handle_reply(const StatementReply& reply);
   // Asks the witnesses for a boost at this relay's next turn, if one is due.
   void maintain_boost();
+  [[nodiscard]] std::size_t get_demand_count() const { return demands_.size(); }
 
  private:
   struct Demand {
@@ -57,6 +60,8 @@ class Relay : public Role {
   // Returns how many requests the witness's budget allows now, up to `max_count`.
   [[nodiscard]] std::size_t take_requests(WitnessEntry& entry, RequestRate rate,
                                           Duration sweep_interval, std::size_t max_count);
+  // Whether this round has the cell's next request to the witness.
+  [[nodiscard]] bool is_request_scheduled(const WitnessEntry& entry) const;
   [[nodiscard]] std::vector<RequestRate> select_request_rates() const;  // By CellIndex.
   // The time in which this relay's rounds visit each of `witnesses`. It limits the request credit.
   [[nodiscard]] Duration estimate_sweep_interval(std::span<WitnessEntry* const> witnesses,
@@ -71,6 +76,7 @@ class Relay : public Role {
   std::map<HostIndex, Demand> demands_;
   std::deque<Round> rounds_;
   std::uint64_t cookie_count_ = 0;
+  std::size_t round_count_ = 0;     // Since the closure.
   std::size_t witness_cursor_ = 0;  // The next round starts at this index of the table.
 
   TimePoint turn_time_ = kNever;
@@ -86,6 +92,7 @@ class Relay : public Role {
   // While hosts answer a call:
   TimePoint request_time_ = kNever;
   std::size_t awaited_count_ = 0;
+  bool is_periodic_ = false;
   bool is_refresh_ = false;
   std::size_t request_budget_ = 0;
 };

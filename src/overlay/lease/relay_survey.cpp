@@ -21,6 +21,21 @@ void RelaySurvey::reset_relays() {
   select_relays();
 }
 
+void RelaySurvey::update_hosts(const HostMapping& mapping) {
+  const FleetLayout& previous_layout = mapping.previous.get_layout();
+  const auto previous_hosts =
+      previous_layout.get_cell_hosts(previous_layout.get_cell(state_.relays.front()));
+  for (const std::size_t rank : std::exchange(answering_ranks_, {})) {
+    const auto host = mapping.find_host(previous_hosts[rank]);
+    if (host && state_.get_layout().get_cell(*host) == state_.get_cell())
+      answering_ranks_.insert(state_.get_layout().get_rank(*host));
+  }
+  // A survey that has begun continues.
+  const std::size_t polled_count = std::min(polled_count_, state_.get_cell_hosts().size());
+  select_relays();
+  polled_count_ = polled_count;
+}
+
 void RelaySurvey::run_tick() {
   const TimePoint current_time = context_.current_time;
   if (polled_count_ == 0) {

@@ -14,8 +14,10 @@ class RelaySurvey {
  public:
   explicit RelaySurvey(SharedState& state) : state_(state), context_(state.context) {}
 
-  // Required at start, and after Context::membership changes.
+  // Required at start, and after the committees change.
   void reset_relays();
+  // Keeps the substitutes.
+  void update_hosts(const HostMapping& mapping);
   void run_tick();
   void handle_answer(HostIndex host);
   // Relays that keep calling need no survey.

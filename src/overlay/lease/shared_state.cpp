@@ -9,23 +9,28 @@ void SharedState::set_epoch(Epoch new_epoch) {
 }
 
 void SharedState::update_plans() {
-  std::vector<std::size_t> witness_counts(get_layout().get_cell_count());
+  std::map<CellIndex, std::size_t> witness_counts{{get_cell(), 0}};
   for (const WitnessEntry& entry : table.get_entries()) ++witness_counts[entry.cell];
-  plans = compute_traffic_plan(get_layout(), witness_counts);
+  traffic_plan = TrafficPlan(get_layout(), witness_counts);
   // An overloaded cell needs too long to give every other cell half of its statements.
-  for (CellIndex cell = 0; cell < plans.size(); ++cell) {
-    if (plans[cell].is_overloaded && cell != get_cell()) table.count_individually(cell);
+  for (const auto& [cell, count] : witness_counts) {
+    if (traffic_plan.get_cell_plan(cell).is_overloaded && cell != get_cell())
+      table.count_individually(cell);
   }
 }
 
 Duration SharedState::get_request_interval(CellIndex relay_cell, CellIndex witness_cell,
                                            RequestRate rate) const {
-  const CellPlan& plan = plans[witness_cell];
+  const CellPlan& plan = traffic_plan.get_cell_plan(witness_cell);
   Duration cell_interval =
       rate == RequestRate::Open ? plan.statement_interval : plan.closed_statement_interval;
-  if (rate == RequestRate::Returning) cell_interval /= 2;
+  if (!get_layout().has_carriers()) {
+    if (rate == RequestRate::Returning) cell_interval /= 2;
+  } else if (!get_layout().is_carried(relay_cell)) {
+    cell_interval /= kDirectCellWeight;
+  }
   if (relay_cell == witness_cell) cell_interval = kMinRoundInterval / 2;
-  return cell_interval * static_cast<Duration::rep>(plans[relay_cell].relay_count);
+  return cell_interval * static_cast<Duration::rep>(count_relays(relay_cell));
 }
 
 void SharedState::send_to_some_relays(std::size_t turn, const Datagram& datagram) {

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "overlay/lease/host_mapping.h"
 #include "overlay/lease/witness_table.h"
 
 namespace tocsin::overlay::lease {
@@ -20,7 +21,7 @@ struct SharedState {
   // Ticks fall on multiples of kTick after it, and a witness's clock counts from it.
   TimePoint clock_origin;
   Epoch epoch = 0;
-  std::vector<CellPlan> plans;
+  TrafficPlan traffic_plan;
   std::vector<HostIndex> relays;  // Of this host's cell, in rank order. Never empty.
   // The longest recent delay of a timer. A late host must act while more of its lease remains.
   Duration lateness{};
@@ -46,7 +47,12 @@ struct SharedState {
   [[nodiscard]] std::span<const HostIndex> get_cell_hosts() const {
     return get_layout().get_cell_hosts(get_cell());
   }
-  [[nodiscard]] const CellPlan& get_plan() const { return plans[get_cell()]; }
+  [[nodiscard]] const CellPlan& get_plan() const { return traffic_plan.get_cell_plan(get_cell()); }
+  [[nodiscard]] bool has_other_cells() const { return get_layout().get_cell_count() > 1; }
+  // Of the relays by rank.
+  [[nodiscard]] std::size_t count_relays(CellIndex cell) const {
+    return std::min(get_layout().get_cell_hosts(cell).size(), kRelayCount);
+  }
   [[nodiscard]] bool is_relay(HostIndex host) const {
     return std::ranges::find(relays, host) != relays.end();
   }
@@ -59,6 +65,12 @@ struct SharedState {
   // Requires that `hosts` is not empty.
   [[nodiscard]] HostIndex draw_host(std::span<const HostIndex> hosts) {
     return hosts[context.random.draw_index(hosts.size())];
+  }
+
+  // The hosts of `cell` that bundles are addressed to.
+  [[nodiscard]] std::span<const HostIndex> get_receivers(CellIndex cell) const {
+    const auto counted_hosts = get_layout().get_counted_hosts(cell);
+    return counted_hosts.empty() ? get_layout().get_cell_hosts(cell) : counted_hosts;
   }
 
   // Sends to a quarter of a full set of relays. Four consecutive values of `turn` reach all.

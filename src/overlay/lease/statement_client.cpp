@@ -13,6 +13,8 @@ constexpr Duration kLateDemandInterval = 450ms;
 constexpr std::int64_t kInvalidSignatureCost = kMaxWitnessCount;
 // Periodic rounds find a witness that returns later.
 constexpr Duration kMaxRestartDuration = 6s;
+// A carried cell may ask a witness of a large site about every 5 s.
+constexpr Duration kReserveFetchDuration = 30s;
 
 }  // namespace
 
@@ -97,15 +99,19 @@ bool StatementClient::is_urgent() const {
   const auto& committee = table.get_committees().front();
   const bool lacks_margin =
       fresh_count + 1 < std::min(committee.witness_count, committee.quorum * 5 / 4);
-  return 8 * expiring_count > fresh_count || (lacks_margin && state_.has_just_opened());
+  // With carriers, a cell could not fetch the other statements in time if 30% fell silent.
+  const bool lacks_reserve = state_.get_layout().has_carriers() &&
+                             fresh_count < committee.witness_count * 15 / 16 &&
+                             get_time() < state_.open_time + kReserveFetchDuration;
+  return 8 * expiring_count > fresh_count || (lacks_margin && state_.has_just_opened()) ||
+         lacks_reserve;
 }
 
 // Restarted witnesses have new chains, and must count again before the next ones restart. That
 // calls for rounds, but not for the request rates of a low lease. So do added witnesses, which must
 // not pass for absent at the next roster.
 bool StatementClient::has_lost_witnesses() const {
-  if (!context_.is_lease_open || std::ranges::any_of(state_.plans, &CellPlan::is_overloaded))
-    return false;
+  if (!context_.is_lease_open || state_.traffic_plan.has_overloaded_cell()) return false;
   if (state_.table.awaits_added_witness()) return true;
   std::size_t fresh_count = 0;
   std::size_t lost_count = 0;

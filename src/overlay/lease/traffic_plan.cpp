@@ -1,7 +1,6 @@
 #include "overlay/lease/traffic_plan.h"
 
 #include <algorithm>
-#include <numeric>
 
 #include "overlay/lease/datagrams.h"
 
@@ -23,6 +22,8 @@ constexpr double kMinBundleRate = 4;
 constexpr double kWitnessByteRate = 72'500;
 constexpr double kMaxBundleByteRate = 50'000;
 constexpr double kRequestRate = 320;
+// A carried cell gets few heartbeats and replies, so it can receive 0.38 Mbit/s of requests.
+constexpr double kCarriedRequestRate = 550;
 // Frequent small rounds make the traffic even, and a hostile relay's turn short.
 constexpr std::size_t kMaxRoundRequestCount = 32;
 
@@ -35,16 +36,22 @@ Duration to_interval(double rate) {
 }
 
 double count_bundle_bytes(std::size_t heartbeat_count) {
-  return static_cast<double>(count_wire_bytes(HeartbeatBundle{}) +
+  static const std::size_t header_bytes = count_wire_bytes(HeartbeatBundle{});
+  return static_cast<double>(header_bytes +
                              std::min(heartbeat_count, kMaxHeartbeatCount) * kHeartbeatBytes);
+}
+
+template <typename Content>
+double count_fixed_bytes() {
+  static const auto byte_count = static_cast<double>(count_wire_bytes(Content{}));
+  return byte_count;
 }
 
 struct CellLoad {
   std::size_t host_count = 0;
   std::size_t witness_count = 0;
   std::size_t fleet_witness_count = 0;
-  std::size_t other_cell_count = 0;
-  std::size_t tiny_cell_count = 0;
+  bool is_carried = false;
   std::size_t piggyback_count = 0;
   double max_bundle_byte_rate = kMaxBundleByteRate;
   double sent_request_rate = kRequestRate;
@@ -54,18 +61,21 @@ double to_positive(std::size_t count) {
   return static_cast<double>(std::max<std::size_t>(1, count));
 }
 
-CellPlan compute_cell_plan(const CellLoad& load) {
+CellPlan compute_cell_plan(const FleetLayout& layout, const CellLoad& load) {
+  const std::size_t carried_count = layout.get_carried_cells().size();
+  const std::size_t direct_count = layout.get_cell_count() - carried_count;
+  // Other cells, and the carriers of one stripe.
+  const std::size_t destination_count = direct_count - 1 + carried_count / kStripeCount;
   const double witnesses = to_positive(load.witness_count);
   const double fleet_witnesses = to_positive(load.fleet_witness_count);
   // Of the cell's budget, for one witness, and for that witness and one destination.
   const double witness_share =
       std::max(1.0, to_positive(load.host_count) / kReferenceCellSize) / witnesses;
-  const double pair_share = witness_share / to_positive(load.other_cell_count);
+  const double pair_share = witness_share / to_positive(destination_count);
 
   // Requests that the cell does not send leave room for its statements.
-  const double witness_byte_rate =
-      kWitnessByteRate + (kRequestRate - load.sent_request_rate) *
-                             static_cast<double>(count_wire_bytes(StatementRequest{}));
+  const double witness_byte_rate = kWitnessByteRate + (kRequestRate - load.sent_request_rate) *
+                                                          count_fixed_bytes<StatementRequest>();
   const double heartbeat_byte_rate =
       kHeartbeatByteRate * std::min(1.0, kMaxWitnessCount / fleet_witnesses);
   const std::size_t bundled_count = std::min(load.witness_count, kMaxBundledWitnessCount);
@@ -74,19 +84,23 @@ CellPlan compute_cell_plan(const CellLoad& load) {
                                        kMaxBundleRate / to_positive(bundled_count),
                                        load.max_bundle_byte_rate * pair_share / bundle_bytes});
   const double favoured_byte_rate = bundle_rate * bundle_bytes *
-                                    to_positive(load.other_cell_count + load.tiny_cell_count) /
-                                    to_positive(load.other_cell_count);
-  const bool favours_tiny_cells =
-      load.witness_count >= 4 && favoured_byte_rate <= load.max_bundle_byte_rate * pair_share;
+                                    to_positive(destination_count + layout.get_tiny_cell_count()) /
+                                    to_positive(destination_count);
+  const bool favours_tiny_cells = load.witness_count >= 4 && !layout.has_carriers() &&
+                                  favoured_byte_rate <= load.max_bundle_byte_rate * pair_share;
   const double spare_byte_rate =
       witness_byte_rate * pair_share -
       (favours_tiny_cells ? favoured_byte_rate : bundle_rate * bundle_bytes);
-  const double statement_rate =
-      spare_byte_rate / static_cast<double>(count_wire_bytes(StatementReply{}));
+  const double statement_rate = spare_byte_rate / count_fixed_bytes<StatementReply>();
   const double received_request_rate = kRequestRate + (kRequestRate - load.sent_request_rate) / 2;
   const auto to_statement_interval = [&](double rate) {
-    return to_interval(std::min(received_request_rate * pair_share, rate));
+    if (!layout.has_carriers())
+      return to_interval(std::min(received_request_rate * pair_share, rate));
+    return to_interval((load.is_carried ? kCarriedRequestRate : kRequestRate) * witness_share /
+                       to_positive(carried_count + kDirectCellWeight * direct_count));
   };
+  const Duration feed_interval =
+      to_interval(load.max_bundle_byte_rate * pair_share / count_fixed_bytes<FeedHeartbeat>());
 
   const std::size_t remote_count = load.fleet_witness_count - load.witness_count;
   const std::size_t request_count = std::min(remote_count, kMaxRoundRequestCount);
@@ -96,14 +110,14 @@ CellPlan compute_cell_plan(const CellLoad& load) {
   const Duration round_interval =
       std::max(kMinRoundInterval, to_interval(std::max(kMinRoundRate, round_rate)));
   return {.bundle_interval = to_interval(bundle_rate),
+          .feed_tick_count = static_cast<std::size_t>(feed_interval / kTick) + 1,
           .piggyback_count = load.piggyback_count,
           .statement_interval = to_statement_interval(statement_rate),
           .closed_statement_interval = to_statement_interval(kClosedCopyCount * statement_rate),
           .byte_interval = to_interval(witness_byte_rate * witness_share),
           .is_overloaded = bundle_rate * to_positive(bundled_count) < kMinBundleRate &&
-                           load.piggyback_count == 0,
+                           load.piggyback_count == 0 && !layout.has_carriers(),
           .favours_tiny_cells = favours_tiny_cells,
-          .relay_count = std::min(load.host_count, kRelayCount),
           .round_interval = round_interval,
           .round_request_count =
               static_cast<std::size_t>(round_interval / to_interval(load.sent_request_rate)),
@@ -113,40 +127,41 @@ CellPlan compute_cell_plan(const CellLoad& load) {
 
 }  // namespace
 
-std::vector<CellPlan> compute_traffic_plan(const FleetLayout& layout,
-                                           std::span<const std::size_t> witness_counts) {
-  const std::size_t fleet_count = std::reduce(witness_counts.begin(), witness_counts.end());
-  std::size_t tiny_cell_count = 0;
-  for (CellIndex cell = 0; cell < layout.get_cell_count(); ++cell) {
-    if (layout.get_cell_hosts(cell).size() <= kMaxTinyCellSize) ++tiny_cell_count;
-  }
+TrafficPlan::TrafficPlan(const FleetLayout& layout,
+                         const std::map<CellIndex, std::size_t>& witness_counts) {
+  std::size_t fleet_count = 0;
+  for (const auto& [cell, count] : witness_counts) fleet_count += count;
   std::vector<CellLoad> loads;
-  std::vector<CellPlan> plans;
   std::size_t overloaded_count = 0;
-  for (CellIndex cell = 0; cell < layout.get_cell_count(); ++cell) {
-    loads.push_back({layout.get_cell_hosts(cell).size(), witness_counts[cell], fleet_count,
-                     layout.get_cell_count() - 1, tiny_cell_count});
-    plans.push_back(compute_cell_plan(loads.back()));
-    if (plans.back().is_overloaded) overloaded_count += witness_counts[cell];
+  plans_.reserve(witness_counts.size());
+  for (const auto& [cell, count] : witness_counts) {
+    cells_.push_back(cell);
+    loads.push_back(
+        {layout.get_cell_hosts(cell).size(), count, fleet_count, layout.is_carried(cell)});
+    plans_.push_back(compute_cell_plan(layout, loads.back()));
+    if (plans_.back().is_overloaded) overloaded_count += count;
   }
-  const std::size_t carrier_count = fleet_count - overloaded_count;
-  if (overloaded_count == 0 || carrier_count == 0) return plans;
+  const std::size_t repeater_count = fleet_count - overloaded_count;
+  if (overloaded_count == 0 || repeater_count == 0) return;
   // The other witnesses repeat each of those heartbeats about as often as their own, which frees
   // half of an overloaded cell's bundle budget for statements.
-  for (CellIndex cell = 0; cell < plans.size(); ++cell) {
-    CellLoad& load = loads[cell];
-    if (plans[cell].is_overloaded) {
+  for (std::size_t index = 0; index < plans_.size(); ++index) {
+    CellLoad& load = loads[index];
+    if (plans_[index].is_overloaded) {
       load.max_bundle_byte_rate /= 2;
       load.sent_request_rate /= 3;
     } else {
       load.piggyback_count =
           (std::min(load.witness_count, kMaxBundledWitnessCount) * overloaded_count +
-           carrier_count - 1) /
-          carrier_count;
+           repeater_count - 1) /
+          repeater_count;
     }
-    plans[cell] = compute_cell_plan(load);
+    plans_[index] = compute_cell_plan(layout, load);
   }
-  return plans;
+}
+
+const CellPlan& TrafficPlan::get_cell_plan(CellIndex cell) const {
+  return plans_[std::ranges::lower_bound(cells_, cell) - cells_.begin()];
 }
 
 }  // namespace tocsin::overlay::lease

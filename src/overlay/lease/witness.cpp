@@ -18,14 +18,29 @@ constexpr Duration kClosedBundleBurst = kClosedStatementBurst - 20ms;
 // Relays by rank get their full share, and all substitutes together a quarter more.
 constexpr int kSubstituteShareDivisor = 4;
 constexpr std::uint64_t kLastRelayShareDivisor = 4;
+// After a carrier's last request. Any host of its cell may replace it once it has missed one.
+constexpr Duration kFeedDuration = 2500ms;
+constexpr Duration kCarrierTimeout = kFeedRequestInterval + kTick / 2;
+// Of the burst, for relays whose own lease is low.
+constexpr Duration kUrgentReserve = 50ms;
 
 }  // namespace
 
-void Witness::reset_destinations() {
-  // Cells keep their indexes unless their number changes. Hosts do not.
-  if (destinations_.size() != state_.get_layout().get_cell_count()) destinations_.clear();
-  for (Destination& destination : destinations_) destination.last_relay.reset();
-  relay_limiters_.clear();
+void Witness::update_hosts(const HostMapping& mapping) {
+  const FleetLayout& layout = state_.get_layout();
+  std::vector<Destination> destinations = std::exchange(destinations_, {});
+  for (CellIndex cell = 0; cell < destinations.size(); ++cell) {
+    const auto host = mapping.find_host(mapping.previous.get_layout().get_cell_hosts(cell).front());
+    if (!host) continue;
+    std::optional<HostIndex>& last_relay = destinations[cell].last_relay;
+    if (last_relay) last_relay = mapping.find_host(*last_relay);
+    get_destination(layout.get_cell(*host)) = destinations[cell];
+  }
+  for (const auto& [cell, feed] : std::exchange(feeds_, {})) {
+    if (const auto host = mapping.find_host(feed.carrier))
+      feeds_[layout.get_cell(*host)] = {*host, feed.request_time};
+  }
+  mapping.update_keys(relay_limiters_);
 }
 
 bool Witness::release_heartbeat() {
@@ -37,7 +52,7 @@ bool Witness::release_heartbeat() {
     return false;
   }
   entry->needs_push = entry->needs_broadcast = true;
-  if (state_.plans.size() > 1) schedule_run(state_.lateness > kTick / 2 ? 0ms : kBundleDelay);
+  if (state_.has_other_cells()) schedule_run(state_.lateness > kTick / 2 ? 0ms : kBundleDelay);
   return true;
 }
 
@@ -53,7 +68,8 @@ bool Witness::admit_request(HostIndex relay, const StatementRequest& request) {
                 get_time(), interval * kSubstituteShareDivisor / kRelayCount, 2 * interval);
   if (!is_within_share || cell == state_.get_cell()) return is_within_share;
   static const auto reply_bytes = static_cast<Duration::rep>(count_wire_bytes(StatementReply{}));
-  Duration burst = context_.is_lease_open ? kStatementBurst : kClosedStatementBurst;
+  Duration burst = favours_statements() ? kClosedStatementBurst : kStatementBurst;
+  if (state_.get_layout().has_carriers() && !request.is_urgent) burst -= kUrgentReserve;
   // An overloaded cell cannot answer all cells at once, so urgent ones come first.
   if (state_.get_plan().is_overloaded) burst = request.is_urgent ? kBundleBurst : 0ms;
   return wan_limiter_.try_add_cost(get_time(), reply_bytes * state_.get_plan().byte_interval,
@@ -87,6 +103,26 @@ void Witness::handle_boost_request(HostIndex relay) {
   get_destination(state_.get_layout().get_cell(relay)).boost_end_time = state_.boost_end_time;
 }
 
+// The first host by rank wins, so a hostile host cannot displace the root of its cell.
+void Witness::handle_feed_request(HostIndex carrier) {
+  const FleetLayout& layout = state_.get_layout();
+  const CellIndex cell = layout.get_cell(carrier);
+  if (state_.table.find_own_entry() == nullptr ||
+      layout.get_stripe(cell) != compute_stripe(context_.get_host_id(context_.self))) {
+    return;
+  }
+  Feed& feed = feeds_[cell];
+  if (get_time() >= feed.request_time + kCarrierTimeout ||
+      layout.get_rank(carrier) <= layout.get_rank(feed.carrier)) {
+    feed = {carrier, get_time()};
+  }
+}
+
+// With carriers, statements take so long to reach every cell that heartbeats must keep them fresh.
+bool Witness::favours_statements() const {
+  return !context_.is_lease_open && !state_.get_layout().has_carriers();
+}
+
 void Witness::run() {
   const WitnessEntry* own_entry = state_.table.find_own_entry();
   if (own_entry == nullptr) return;
@@ -96,31 +132,61 @@ void Witness::run() {
     if (&entry == own_entry || !state_.table.is_fresh(entry)) continue;
     if (entry.cell == own_entry->cell) {
       cell_heartbeats.push_back(entry.get_heartbeat());
-    } else if (state_.plans[entry.cell].is_overloaded) {
+    } else if (state_.traffic_plan.get_cell_plan(entry.cell).is_overloaded) {
       overloaded_heartbeats.push_back(entry.get_heartbeat());
     }
   }
   const CellPlan& plan = state_.get_plan();
-  // A full queue or an empty budget drops the end of a burst, so its order varies.
-  const std::size_t first_cell = context_.random.draw_index(state_.plans.size());
-  for (std::size_t offset = 0; offset < state_.plans.size(); ++offset) {
-    const auto cell = static_cast<CellIndex>((first_cell + offset) % state_.plans.size());
-    if (cell == own_entry->cell) continue;
+  for (const CellIndex cell : list_served_cells(feed_carriers(*own_entry))) {
     for (std::size_t count = count_due_bundles(cell); count > 0; --count) {
       Datagram bundle = HeartbeatBundle{{own_entry->get_heartbeat()}};
       auto& heartbeats = std::get<HeartbeatBundle>(bundle).heartbeats;
       append_sample(heartbeats, cell_heartbeats, kMaxBundledWitnessCount - 1);
       append_sample(heartbeats, overloaded_heartbeats, plan.piggyback_count);
-      const auto byte_count = static_cast<Duration::rep>(count_wire_bytes(bundle));
-      const Duration cost = byte_count * plan.byte_interval;
-      if (bundle_limiter_.try_add_cost(get_time(), plan.is_overloaded ? cost * 2 : cost * 4 / 3,
-                                       kTick) &&
-          wan_limiter_.try_add_cost(get_time(), cost,
-                                    context_.is_lease_open ? kBundleBurst : kClosedBundleBurst)) {
-        state_.send_datagram(draw_receiver(cell), bundle);
-      }
+      if (try_charge_heartbeats(bundle)) state_.send_datagram(draw_receiver(cell), bundle);
     }
   }
+}
+
+bool Witness::feed_carriers(const WitnessEntry& own_entry) {
+  std::erase_if(feeds_, [&](const auto& entry) {
+    return get_time() >= entry.second.request_time + kFeedDuration;
+  });
+  const Datagram heartbeat = FeedHeartbeat{own_entry.get_heartbeat()};
+  for (const auto& [cell, feed] : feeds_) {
+    if ((own_entry.position.index + cell) % state_.get_plan().feed_tick_count == 0 &&
+        try_charge_heartbeats(heartbeat)) {
+      state_.send_datagram(feed.carrier, heartbeat);
+    }
+  }
+  return 2 * feeds_.size() >=
+         state_.get_layout().get_carrier_count(compute_stripe(own_entry.host_id));
+}
+
+std::vector<CellIndex> Witness::list_served_cells(bool relies_on_carriers) {
+  const FleetLayout& layout = state_.get_layout();
+  std::vector<CellIndex> cells;
+  // A full queue or an empty budget drops the end of a burst, so its order varies.
+  const std::size_t first_cell = context_.random.draw_index(layout.get_cell_count());
+  for (std::size_t offset = 0; offset < layout.get_cell_count(); ++offset) {
+    const auto cell = static_cast<CellIndex>((first_cell + offset) % layout.get_cell_count());
+    if (cell != state_.get_cell() && (!layout.is_carried(cell) || !relies_on_carriers ||
+                                      get_time() < get_destination(cell).boost_end_time)) {
+      cells.push_back(cell);
+    }
+  }
+  std::stable_partition(cells.begin(), cells.end(),
+                        [&](CellIndex cell) { return !layout.is_carried(cell); });
+  return cells;
+}
+
+bool Witness::try_charge_heartbeats(const Datagram& datagram) {
+  const CellPlan& plan = state_.get_plan();
+  const Duration cost = static_cast<Duration::rep>(count_wire_bytes(datagram)) * plan.byte_interval;
+  return bundle_limiter_.try_add_cost(get_time(), plan.is_overloaded ? cost * 2 : cost * 4 / 3,
+                                      kTick) &&
+         wan_limiter_.try_add_cost(get_time(), cost,
+                                   favours_statements() ? kClosedBundleBurst : kBundleBurst);
 }
 
 std::size_t Witness::count_due_bundles(CellIndex cell) {
@@ -157,8 +223,7 @@ HostIndex Witness::draw_receiver(CellIndex cell) {
                                  context_.random.draw_index(kLastRelayShareDivisor) == 0))) {
     return *last_relay;
   }
-  const auto hosts =
-      counted_hosts.empty() ? state_.get_layout().get_cell_hosts(cell) : counted_hosts;
+  const auto hosts = state_.get_receivers(cell);
   if (hosts.size() > kMaxTinyCellSize) return state_.draw_host(hosts);
   // The only honest host of a tiny cell could go without a random draw for a whole lease.
   std::optional<std::size_t>& cursor = get_destination(cell).receiver_cursor;
@@ -177,7 +242,7 @@ void Witness::append_sample(std::vector<Heartbeat>& heartbeats,
 }
 
 Witness::Destination& Witness::get_destination(CellIndex cell) {
-  destinations_.resize(state_.plans.size());
+  destinations_.resize(state_.get_layout().get_cell_count());
   return destinations_[cell];
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <unordered_map>
 
@@ -8,7 +9,7 @@
 namespace tocsin::overlay::lease {
 
 // Produces evidence while this host is on a committee: it signs statements for relays, and sends
-// heartbeats to every other cell. It does so whether or not its own gate is open.
+// heartbeats to carriers and other cells. It does so whether or not its own gate is open.
 //
 // A bundle goes to a random host, so hostile receivers act as packet loss and cannot be targeted.
 // It also carries the heartbeats of the cell's other witnesses, which saves packet headers.
@@ -16,8 +17,7 @@ class Witness : public Role {
  public:
   using Role::Role;
 
-  // Required at start, and after Context::membership changes.
-  void reset_destinations();
+  void update_hosts(const HostMapping& mapping);
   // Brings this host's entry in the table up to date. Returns whether it has a new heartbeat.
   bool release_heartbeat();
 
@@ -27,6 +27,7 @@ class Witness : public Role {
   void send_statement(HostIndex relay, const StatementRequest& request,
                       const wan::AlertDigest& alert_digest, bool has_backlog);
   void handle_boost_request(HostIndex relay);
+  void handle_feed_request(HostIndex carrier);
 
  private:
   struct Destination {
@@ -38,7 +39,18 @@ class Witness : public Role {
     RateLimiter substitute_limiter;  // For all requesters that are not relays by rank.
   };
 
+  struct Feed {
+    HostIndex carrier = 0;
+    TimePoint request_time = kDistantPast;
+  };
+
   void run() override;
+  [[nodiscard]] bool favours_statements() const;
+  // Returns whether at least half of the stripe's carriers are fed.
+  bool feed_carriers(const WitnessEntry& own_entry);
+  // In the order of their priority.
+  [[nodiscard]] std::vector<CellIndex> list_served_cells(bool relies_on_carriers);
+  [[nodiscard]] bool try_charge_heartbeats(const Datagram& datagram);
   [[nodiscard]] std::size_t count_due_bundles(CellIndex cell);
   [[nodiscard]] HostIndex draw_receiver(CellIndex cell);
   // Appends up to `count` consecutive elements of `candidates`, from a random one on.
@@ -48,6 +60,7 @@ class Witness : public Role {
 
   std::optional<HashChain> chain_;
   std::vector<Destination> destinations_;  // By CellIndex. Empty until it is needed.
+  std::map<CellIndex, Feed> feeds_;
   std::unordered_map<HostIndex, RateLimiter> relay_limiters_;  // At most kRelayCount per cell.
   RateLimiter bundle_limiter_;
   RateLimiter wan_limiter_;

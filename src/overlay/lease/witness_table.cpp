@@ -77,7 +77,12 @@ void WitnessTable::restore_committee() {
       fields[0] != compute_key(ByteView(encoding).substr(kFieldBytes)))
     return;
   saved_checksum_ = fields[0];
-  if (fields[1] >= context_.membership->get_version()) return;
+  if (fields[1] > context_.membership->get_version()) return;
+  const FleetLayout& layout = context_.membership->get_layout();
+  for (std::size_t epoch = 0; epoch < layout.get_committee_count(); ++epoch) {
+    if (encoding == encode_committee(context_, layout.get_committee(static_cast<Epoch>(epoch))))
+      return;
+  }
   for (const HostId host_id : std::span(fields).subspan(kHeaderFieldCount))
     entries_.push_back({.host_id = host_id, .committee_mask = kCurrentMask});
   committees_ = {{.mask = kCurrentMask,
@@ -126,17 +131,15 @@ std::vector<WitnessTable::CommitteeView> WitnessTable::select_previous_committee
 }
 
 void WitnessTable::set_committee(const Committee& committee) {
-  const Membership& membership = *context_.membership;
   // A first quorum may be newer than the last tick.
   if (!get_committees().empty()) update_quorum_state();
   const std::vector<CommitteeView> kept = select_previous_committees();
+  update_hosts();
   for (WitnessEntry& entry : entries_) {
-    const auto host = membership.find_host(entry.host_id);
     const std::uint8_t old_mask = std::exchange(entry.committee_mask, 0);
-    for (std::size_t index = 0; host && index < kept.size(); ++index) {
+    for (std::size_t index = 0; index < kept.size(); ++index) {
       if ((old_mask & kept[index].mask) != 0) entry.committee_mask |= kCurrentMask << (index + 1);
     }
-    entry.host = host.value_or(0);
   }
   for (const HostIndex host : committee.witnesses) {
     const HostId host_id = context_.get_host_id(host);
@@ -159,6 +162,15 @@ void WitnessTable::set_committee(const Committee& committee) {
   index_entries();
   // A host's first committee is kept even without a quorum, so it is also saved without one.
   if (!saved_checksum_ || committees_.back().has_had_quorum) save_committee(committees_.back());
+}
+
+void WitnessTable::update_hosts() {
+  for (WitnessEntry& entry : entries_) {
+    const auto host = context_.membership->find_host(entry.host_id);
+    if (!host) entry.committee_mask = 0;
+    entry.host = host.value_or(0);
+  }
+  index_entries();
 }
 
 bool WitnessTable::has_quorum(const CommitteeView& committee) const {

@@ -39,7 +39,8 @@ struct WitnessEntry {
   bool needs_push = false;
   bool needs_broadcast = false;
   RateLimiter broadcast_limiter;
-  RateLimiter request_limiter;  // As a relay.
+  RateLimiter request_limiter;         // As a relay.
+  TimePoint feed_time = kDistantPast;  // As a carrier.
 
   [[nodiscard]] WitnessTag get_tag() const { return static_cast<WitnessTag>(host_id); }
   [[nodiscard]] Heartbeat get_heartbeat() const {
@@ -68,10 +69,12 @@ class WitnessTable {
   explicit WitnessTable(const Context& context) : context_(context) {}
 
   // Optional, before the first set_committee: that then starts a handover from the saved committee
-  // of an older roster.
+  // of an older roster or revision.
   void restore_committee();
-  // Starts a handover. Required at start, and after Context::membership changes.
+  // Starts a handover. Required at start.
   void set_committee(const Committee& committee);
+  // This or set_committee() is required after Context::membership changes.
+  void update_hosts();
   // Ends the handover when it is due. Returns whether entries were removed.
   bool advance_handover();
   // Call when this host has not run for a whole lease. That affects a handover as a restart does.

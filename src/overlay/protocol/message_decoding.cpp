@@ -70,7 +70,8 @@ Result<Record> read_record(ByteView encoding) {
                 .origin_id = input.origin_id(),
                 .signature = input.signature(),
                 .encoded_alert = std::move(*input.mutable_encoded_alert()),
-                .alert_bytes = input.alert_bytes()};
+                .alert_bytes = input.alert_bytes(),
+                .is_in_origin_site = input.is_in_origin_site()};
 }
 
 Result<Message> read_record_batch(const wire::RecordBatch& input) {
@@ -147,6 +148,14 @@ Result<Message> decode_message(ByteView encoding) {
       return RosterRequest{input.roster_request_offset()};
     case wire::Message::kRosterChunk:
       return read_roster_chunk(input.roster_chunk());
+    case wire::Message::kUncheckedRecord:
+      return read_record(input.unchecked_record()).map([](Record record) {
+        return Message(UncheckedAlert{std::move(record)});
+      });
+    case wire::Message::kTestAlert:
+      TOCSIN_RETURN_IF_ERROR(
+          check_limit("test_alert_bytes", input.test_alert().size(), kMaxTestAlertBytes));
+      return TestAlert{input.test_alert()};
     case wire::Message::CONTENT_NOT_SET:
       break;
   }

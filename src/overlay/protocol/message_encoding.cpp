@@ -8,7 +8,7 @@ void write_link_state(const LinkState& state, wire::LinkState& output) {
   output.set_interest(static_cast<std::uint32_t>(state.interest));
 }
 
-void append_record(const Record& record, wire::RecordBatch& batch) {
+wire::Record write_record(const Record& record) {
   wire::Record output;
   output.set_sequence(record.sequence);
   output.set_alert_id(Bytes(record.alert_id.as_bytes()));
@@ -20,6 +20,12 @@ void append_record(const Record& record, wire::RecordBatch& batch) {
   output.set_signature(record.signature);
   output.set_encoded_alert(record.encoded_alert);
   output.set_alert_bytes(record.alert_bytes);
+  output.set_is_in_origin_site(record.is_in_origin_site);
+  return output;
+}
+
+void append_record(const Record& record, wire::RecordBatch& batch) {
+  const wire::Record output = write_record(record);
   output.AppendToString(batch.mutable_records());
   batch.add_record_lengths(output.GetCachedSize());
 }
@@ -100,6 +106,12 @@ struct MessageWriter {
     output.set_total_bytes(chunk.total_bytes);
     output.set_data(chunk.data);
   }
+
+  void operator()(const UncheckedAlert& alert) const {
+    message.set_unchecked_record(write_record(alert.record).SerializeAsString());
+  }
+
+  void operator()(const TestAlert& alert) const { message.set_test_alert(alert.encoding); }
 };
 
 }  // namespace

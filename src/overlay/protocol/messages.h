@@ -19,6 +19,7 @@ inline constexpr std::size_t kMaxMessageBytes = std::size_t{2} << 20;
 inline constexpr std::size_t kMaxBatchRecordCount = 64;
 inline constexpr std::size_t kMaxBucketCount = 512;
 inline constexpr std::size_t kMaxSignatureBytes = 64;
+inline constexpr std::size_t kMaxTestAlertBytes = 1024;
 inline constexpr std::size_t kRosterChunkBytes = std::size_t{128} << 10;
 inline constexpr std::size_t kMaxRosterTransferBytes = std::size_t{32} << 20;
 
@@ -121,9 +122,25 @@ struct RosterChunk {
   bool operator==(const RosterChunk&) const = default;
 };
 
+// An alert that the sender is still checking. It is in no log, and has no origin or signature.
+struct UncheckedAlert {
+  Record record;
+
+  bool operator==(const UncheckedAlert&) const = default;
+};
+
+// The alert of `tocsin fleet test`, which is opaque here.
+struct TestAlert {
+  Bytes encoding;
+  TOCSIN_WIRE_FIELDS(encoding);
+
+  bool operator==(const TestAlert&) const = default;
+};
+
 // std::monostate is a message type from a later release, which receivers ignore.
 using Message = std::variant<std::monostate, Hello, LinkState, Ping, Pong, RecordBatch, SyncRequest,
-                             FetchRequest, CohortRequest, CohortReply, RosterRequest, RosterChunk>;
+                             FetchRequest, CohortRequest, CohortReply, RosterRequest, RosterChunk,
+                             UncheckedAlert, TestAlert>;
 
 [[nodiscard]] Bytes encode_message(const Message& message);
 // Validates untrusted bytes, with memory use proportional to their size. It does not decode the

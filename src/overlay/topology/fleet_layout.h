@@ -1,7 +1,9 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -12,10 +14,17 @@ namespace tocsin::overlay {
 struct Member;
 
 using CellIndex = std::uint32_t;
-// Selects a committee. It starts at zero with each roster version, and only rises.
+// Selects a committee. It starts at zero with each roster version or new witness, and only rises.
 using Epoch = std::uint8_t;
 
+// Selects the witnesses whose heartbeats one carrier passes on.
+using Stripe = std::uint8_t;
+
 inline constexpr std::size_t kMaxWitnessCount = 128;
+inline constexpr std::size_t kMaxTinyCellSize = 16;
+inline constexpr std::size_t kStripeCount = 16;
+
+[[nodiscard]] Stripe compute_stripe(std::uint64_t host_id);
 
 // The most hosts of a sample that are hostile or in a given third of the fleet, except with
 // probability 1e-6.
@@ -56,11 +65,31 @@ class FleetLayout {
   [[nodiscard]] const Committee& get_committee(Epoch epoch) const {
     return committees_[epoch % committees_.size()];
   }
+  // Equal for layouts whose committees have the same witnesses and quorums.
+  [[nodiscard]] std::uint64_t get_committee_key() const { return committee_key_; }
+
+  [[nodiscard]] std::size_t get_tiny_cell_count() const { return tiny_cell_count_; }
+  // With hundreds of cells, no witness can reach each one often enough. The small cells then get
+  // heartbeats from carriers, of which each small cell without a witness has one.
+  [[nodiscard]] bool has_carriers() const { return !carried_cells_.empty(); }
+  [[nodiscard]] std::span<const CellIndex> get_carried_cells() const { return carried_cells_; }
+  [[nodiscard]] bool is_carried(CellIndex cell) const { return cells_[cell].is_carried; }
+  // Absent if the cell has no carrier.
+  [[nodiscard]] std::optional<Stripe> get_stripe(CellIndex cell) const {
+    return cells_[cell].stripe;
+  }
+  // Among how many carriers the work of `stripe` is divided. Some may not exist, because one
+  // carrier's share has a limit.
+  [[nodiscard]] std::size_t get_carrier_count(Stripe stripe) const {
+    return carrier_counts_[stripe];
+  }
 
  private:
   struct Cell {
     std::vector<HostIndex> hosts;
     std::size_t counted_count = 0;
+    bool is_carried = false;
+    std::optional<Stripe> stripe;
   };
   struct Position {
     CellIndex cell = 0;
@@ -68,10 +97,15 @@ class FleetLayout {
   };
 
   void add_cells(const std::vector<Member>& members, const std::vector<HostIndex>& site_hosts);
+  void assign_carriers(const std::vector<Member>& members);
 
   std::vector<Cell> cells_;
   std::vector<Position> positions_;
   std::vector<Committee> committees_;
+  std::uint64_t committee_key_ = 0;
+  std::size_t tiny_cell_count_ = 0;
+  std::vector<CellIndex> carried_cells_;
+  std::array<std::size_t, kStripeCount> carrier_counts_{};
 };
 
 }  // namespace tocsin::overlay

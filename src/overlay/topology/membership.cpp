@@ -11,8 +11,13 @@ namespace tocsin::overlay {
 
 HostId compute_host_id(ByteView public_key) { return load_big_endian<HostId>(public_key); }
 
-Membership::Membership(std::uint64_t version, std::vector<Member> members, RingLookup lookup)
-    : version_(version), members_(std::move(members)), layout_(members_) {
+Membership::Membership(std::uint64_t version, std::vector<Member> members, RingLookup lookup,
+                       std::uint64_t revision, std::shared_ptr<const Membership> base)
+    : version_(version),
+      revision_(revision),
+      base_(std::move(base)),
+      members_(std::move(members)),
+      layout_(members_) {
   assert(!members_.empty());
   for (HostIndex host = 0; host < members_.size(); ++host) {
     const Member& member = members_[host];

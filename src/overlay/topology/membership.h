@@ -3,6 +3,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -39,9 +40,15 @@ class Membership {
 
   // `members` is ordered by HostIndex and is not empty.
   Membership(std::uint64_t version, std::vector<Member> members,
-             RingLookup lookup = RingLookup::Scan);
+             RingLookup lookup = RingLookup::Scan, std::uint64_t revision = 0,
+             std::shared_ptr<const Membership> base = nullptr);
 
   [[nodiscard]] std::uint64_t get_version() const { return version_; }
+  // Rises with each change that the issuer makes to one version. Hosts may differ by a few.
+  [[nodiscard]] std::uint64_t get_revision() const { return revision_; }
+  // The operator's roster without the issuer's changes. Null if the two cannot differ in a way that
+  // matters to release 0.5.0.
+  [[nodiscard]] const Membership* get_base() const { return base_.get(); }
   [[nodiscard]] std::size_t get_host_count() const { return members_.size(); }
   [[nodiscard]] const FleetLayout& get_layout() const { return layout_; }
   [[nodiscard]] const Member& get_member(HostIndex host) const { return members_[host]; }
@@ -69,6 +76,8 @@ class Membership {
   void index_ring(const std::vector<HostIndex>& hosts, std::size_t ring);
 
   std::uint64_t version_;
+  std::uint64_t revision_;
+  std::shared_ptr<const Membership> base_;
   std::vector<Member> members_;
   std::vector<std::vector<HostIndex>> hosts_by_site_;
   std::vector<std::vector<HostIndex>> counted_hosts_by_site_;

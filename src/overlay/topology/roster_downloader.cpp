@@ -46,10 +46,18 @@ void RosterDownloader::handle_chunk(Peer& peer, const RosterChunk& chunk) {
   schedule_run(next_download_time_);
 }
 
-void RosterDownloader::handle_membership_change() {
-  downloads_.clear();
-  histories_.clear();
-  next_download_time_ = kDistantPast;
+void RosterDownloader::handle_membership_change(const Membership& previous) {
+  const Membership& membership = *context_.membership;
+  const bool is_same_version = previous.get_version() == membership.get_version();
+  const auto update_indexes = [&](auto& entries) {
+    for (auto& [index, value] : std::exchange(entries, {})) {
+      const auto host = membership.find_host(previous.get_member(index).host_id);
+      if (host && is_same_version) entries[*host] = std::move(value);
+    }
+  };
+  update_indexes(downloads_);
+  update_indexes(histories_);
+  if (!is_same_version) next_download_time_ = kDistantPast;
   schedule_run();
 }
 

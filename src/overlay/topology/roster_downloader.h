@@ -15,7 +15,8 @@ class RosterDownloader : public Component {
 
   void handle_hello(const Peer& peer);
   void handle_chunk(Peer& peer, const RosterChunk& chunk);
-  void handle_membership_change();
+  // Transfers continue if only the revision has changed.
+  void handle_membership_change(const Membership& previous);
 
  private:
   struct Download {

@@ -28,8 +28,20 @@ void RosterUploader::handle_request(const Peer& peer, const RosterRequest& reque
   schedule_run();
 }
 
-void RosterUploader::handle_membership_change() {
-  uploads_.clear();
+void RosterUploader::handle_membership_change(const Membership& previous) {
+  const Membership& membership = *context_.membership;
+  const bool is_same_version = previous.get_version() == membership.get_version();
+  for (Upload& upload : std::exchange(uploads_, {})) {
+    const auto host = membership.find_host(previous.get_member(upload.recipient).host_id);
+    if (!host || !is_same_version) continue;
+    upload.recipient = *host;
+    context_.get_peer(*host).is_roster_recipient = true;
+    uploads_.push_back(upload);
+  }
+  if (is_same_version) {
+    if (offer_time_ == kNever) schedule_offer();  // It may have added the second site.
+    return;
+  }
   urgency_end_time_ = get_time() + kUrgentOfferCount * get_site_offer_interval(true);
   schedule_offer();
 }

@@ -17,7 +17,8 @@ class RosterUploader : public Component {
 
   void start();
   void handle_request(const Peer& peer, const RosterRequest& request);
-  void handle_membership_change();
+  // Transfers continue if only the revision has changed.
+  void handle_membership_change(const Membership& previous);
 
  private:
   struct Upload {

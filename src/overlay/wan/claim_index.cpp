@@ -18,12 +18,11 @@ std::uint64_t get_digit(const IndexEntry& entry, int index) {
   return (index < 8 ? entry.group >> (28 - 4 * index) : entry.claim_key >> (92 - 4 * index)) & 15;
 }
 
-IndexHash hash_claim_set(std::vector<IndexEntry> entries) {
+IndexHash hash_claim_set(std::vector<IndexEntry> entries, Bytes encoding = {}) {
   std::erase_if(entries, [](const IndexEntry& entry) {
     return entry.group >= kProofGroupBit && entry.group < kRelayedGroupBit;
   });
   std::ranges::sort(entries, {}, &IndexEntry::claim_key);
-  Bytes encoding;
   std::optional<std::uint64_t> previous_key;
   for (const IndexEntry& entry : entries) {
     if (std::exchange(previous_key, entry.claim_key) != entry.claim_key) {
@@ -31,6 +30,12 @@ IndexHash hash_claim_set(std::vector<IndexEntry> entries) {
     }
   }
   return compute_index_hash(encoding);
+}
+
+// The prefix is no multiple of a key's length, so the result equals no hash of all claims.
+IndexHash hash_verified_claim_set(std::vector<IndexEntry> entries) {
+  std::erase_if(entries, [](const IndexEntry& entry) { return entry.group >= kRelayedGroupBit; });
+  return hash_claim_set(std::move(entries), "verified\n");
 }
 
 }  // namespace
@@ -51,6 +56,22 @@ std::uint32_t compute_proof_group(std::uint64_t claim_key) {
 const AlertDigest& ClaimIndex::get_digest() {
   update_nodes();
   return digest_;
+}
+
+AlertDigest ClaimIndex::get_attested_digest() {
+  update_nodes();
+  std::unordered_set<HostId> origin_ids;
+  for (const AlertLog::Entry& entry : context_.logs.relayed.get_entries()) {
+    origin_ids.insert(entry.origin_id);
+    if (origin_ids.size() > kMaxBlindOriginCount) return {verified_claim_set_, digest_.root};
+  }
+  return digest_;
+}
+
+bool ClaimIndex::has_verified_claims_of(const AlertDigest& digest) {
+  static const IndexHash empty_set = hash_verified_claim_set({});
+  update_nodes();
+  return digest.claim_set == verified_claim_set_ || digest.claim_set == empty_set;
 }
 
 std::span<const ClaimIndex::IndexedRecord> ClaimIndex::get_records(LogKind log) {
@@ -127,6 +148,7 @@ void ClaimIndex::update_nodes() {
   };
   entries.erase(std::unique(entries.begin(), entries.end(), is_equal), entries.end());
   const NodeMap previous_nodes = std::exchange(own_nodes_, {});
+  verified_claim_set_ = hash_verified_claim_set(entries);
   digest_ = {hash_claim_set(entries), build_node(entries)};
   for (const auto& [hash, node] : previous_nodes) {
     if (!own_nodes_.contains(hash)) other_nodes_[hash] = node;

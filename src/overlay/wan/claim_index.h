@@ -21,6 +21,9 @@ inline constexpr std::uint32_t kProofGroupBit = 1U << 30;
 [[nodiscard]] std::uint32_t compute_relayed_service_group(std::uint32_t verified_group);
 [[nodiscard]] std::uint32_t compute_proof_group(std::uint64_t claim_key);
 
+// Beyond this many origins, relayed alerts for builds that no known host runs are probably forged.
+inline constexpr std::size_t kMaxBlindOriginCount = 8;
+
 struct IndexEntry : IndexNode::Entry {
   std::uint64_t key_suffix = 0;
 };
@@ -40,6 +43,12 @@ class ClaimIndex {
   explicit ClaimIndex(const Context& context) : context_(context) {}
 
   [[nodiscard]] const AlertDigest& get_digest();
+  // For a witness's statement. Forgers keep changing the relayed claims, and so the root, faster
+  // than a witness can send it to every site. With over kMaxBlindOriginCount origins in the relayed
+  // log, claim_set therefore stands for the verified claims alone.
+  [[nodiscard]] AlertDigest get_attested_digest();
+  // True if `digest` is of that kind, and this host has verified the same claims or they are none.
+  [[nodiscard]] bool has_verified_claims_of(const AlertDigest& digest);
   // Ordered by claim key. Both are valid until a log changes.
   [[nodiscard]] std::span<const IndexedRecord> get_records(LogKind log);
   [[nodiscard]] std::span<const IndexedRecord> find_records(LogKind log, std::uint64_t claim_key);
@@ -63,6 +72,7 @@ class ClaimIndex {
   PerLog<std::uint64_t> indexed_heads_;
   PerLog<std::uint64_t> hashed_heads_;
   AlertDigest digest_{};
+  IndexHash verified_claim_set_;
   NodeMap own_nodes_;
   BoundedMap<IndexHash, std::shared_ptr<const IndexNode>, 1024> other_nodes_;
 };

@@ -4,7 +4,7 @@ namespace tocsin::overlay::wan {
 namespace {
 
 constexpr std::uint8_t kFirstType = 0x40;
-constexpr std::uint8_t kLastType = 0x6f;
+constexpr std::uint8_t kLastType = 0x5f;
 
 Result<> validate_chunk(const RecordChunk& chunk) {
   const Record& record = chunk.record;
@@ -37,6 +37,10 @@ Result<Datagram> decode_datagram(ByteView payload) {
   }
   if (const auto* chunk = std::get_if<RecordChunk>(&datagram)) {
     TOCSIN_RETURN_IF_ERROR(validate_chunk(*chunk));
+  } else if (const auto* unchecked = std::get_if<UncheckedChunk>(&datagram)) {
+    TOCSIN_RETURN_IF_ERROR(validate_chunk(unchecked->chunk));
+  } else if (const auto* manifest = std::get_if<StripeManifest>(&datagram)) {
+    TOCSIN_RETURN_IF_ERROR(validate_chunk(manifest->offer));
   }
   return datagram;
 }

@@ -7,8 +7,8 @@
 #include "overlay/wan/alert_digest.h"
 
 // The wire format of alerts between sites. A datagram is 0x40 plus its index in `Datagram` as one
-// byte, and then its fields (field_codec.h). All are sealed, except an IndexNode or ClaimHint on
-// the LAN.
+// byte, and then its fields (field_codec.h). All are sealed, except an IndexNode, ClaimHint or
+// StripeNotice on the LAN.
 namespace tocsin::overlay::wan {
 
 // Leaves room for the longest record header.
@@ -18,6 +18,16 @@ inline constexpr std::size_t kMaxRequestedChunkCount = 128;
 [[nodiscard]] constexpr std::size_t count_chunks(std::size_t alert_bytes) {
   return (alert_bytes + kChunkBytes - 1) / kChunkBytes;
 }
+
+// In a record's sequence, which requests repeat: the chunks are those of compress_alert().
+inline constexpr std::uint64_t kCompressedSequenceBit = std::uint64_t{1} << 63;
+
+// Release 0.5.0 rejects a datagram with a further field. So later ones, which know the types from
+// NewerChunk on, identify themselves with this build tag, and with the low byte of
+// ClaimRequest::max_alert_bytes. That of 0.5.0 matches by chance in one of 256 large requests,
+// whose answers it then ignores.
+inline constexpr std::uint32_t kExtensionTag = 0x74730006;
+inline constexpr std::uint8_t kExtensionMark = 0xa6;
 
 // A record and one part of its alert. Without data it is an offer.
 struct RecordChunk {
@@ -125,9 +135,68 @@ struct VersionedChunk {
 using Version3Chunk = VersionedChunk<3>;  // Known since 0.5.0.
 using NewerChunk = VersionedChunk<4>;     // Since 0.6.0, for every later format.
 
-using Datagram = std::variant<RecordChunk, ChunkRequest, Summary, NodeRequest, IndexNode,
-                              ClaimRequest, ClaimAbsence, CatchUpNotice, ClaimHint, ClaimDeferral,
-                              ProgressNotice, Version3Chunk, NewerChunk>;
+// An alert of one chunk that the sender is still checking.
+struct UncheckedChunk {
+  RecordChunk chunk;
+  TOCSIN_WIRE_FIELDS(chunk);
+};
+
+// A ClaimDeferral that also identifies the alert, which the requester may not need after all.
+struct DescribedDeferral {
+  std::uint64_t claim_key = 0;
+  AlertId alert_id;
+  Bytes alert_header;  // The first kAlertHeaderBytes.
+  TOCSIN_WIRE_FIELDS(claim_key, alert_id.bytes, alert_header);
+};
+
+// Hostile hosts would need a second preimage during the transfer.
+using ChunkHash = std::array<std::uint8_t, 10>;
+
+// Describes a large alert that crosses the WAN in stripes (stripe_exchange.h).
+struct StripeManifest {
+  RecordChunk offer;  // Signed by the origin. Its size is that of the transferred form.
+  std::uint8_t stripe_count = 0;
+  std::vector<ChunkHash> group_hashes;  // The Merkle roots of 32 chunks each.
+  Bytes signature;                      // By the origin, over the other fields.
+  TOCSIN_WIRE_FIELDS(offer, stripe_count, group_hashes, signature);
+};
+
+struct StripeChunk {
+  std::uint64_t transfer_key = 0;
+  std::uint16_t chunk_index = 0;
+  Bytes data;
+  std::vector<ChunkHash> path;  // To its group's hash.
+  TOCSIN_WIRE_FIELDS(transfer_key, chunk_index, data, path);
+};
+
+// One collector's part of a stripe that several of a site fetch.
+struct StripeShare {
+  std::uint8_t rank = 0;
+  std::uint16_t other_rank_mask = 0;
+  TOCSIN_WIRE_FIELDS(rank, other_rank_mask);
+};
+
+// Subscribes to a stripe, and acknowledges its chunks. Empty bitmaps end the subscription.
+struct StripeAcknowledgement {
+  std::uint64_t transfer_key = 0;
+  std::uint8_t stripe_index = 0;
+  Bytes held_bitmap;
+  Bytes delivered_bitmap;  // Those that the recipient has delivered.
+  StripeShare share;       // The other chunks are requested only once it has all of these.
+  TOCSIN_WIRE_FIELDS(transfer_key, stripe_index, held_bitmap, delivered_bitmap, share);
+};
+
+// Tells the hosts of a site that one of them is receiving an alert in stripes. Plain.
+struct StripeNotice {
+  IndexHash alert_key;
+  TOCSIN_WIRE_FIELDS(alert_key);
+};
+
+using Datagram =
+    std::variant<RecordChunk, ChunkRequest, Summary, NodeRequest, IndexNode, ClaimRequest,
+                 ClaimAbsence, CatchUpNotice, ClaimHint, ClaimDeferral, ProgressNotice,
+                 Version3Chunk, NewerChunk, UncheckedChunk, TestAlert, StripeManifest, StripeChunk,
+                 StripeAcknowledgement, StripeNotice, DescribedDeferral>;
 
 [[nodiscard]] bool is_wan_datagram(ByteView payload);
 [[nodiscard]] Bytes encode_datagram(const Datagram& datagram);

@@ -20,6 +20,9 @@ constexpr Duration kChunkGapTimeout = 40ms;
 constexpr Duration kRateSampleDuration = 1s;
 constexpr Duration kMinPausedDuration = 4s;
 constexpr Duration kMaxPausePerChunk = 100ms;  // The estimate rests on few chunks.
+constexpr Duration kMaxInitialStripeWait = 2s;
+constexpr Duration kStripeNoticeLifetime = 1200ms;
+constexpr Duration kStripePollInterval = 100ms;
 constexpr Duration kSiteDownloadInterval = 60ms;
 constexpr std::int64_t kSiteDownloadBurstCount = 512;
 constexpr std::ptrdiff_t kMaxSenderDownloadCount = 2;
@@ -55,6 +58,15 @@ bool Downloader::handle_chunk(HostIndex sender, RecordChunk chunk) {
   return false;
 }
 
+void Downloader::handle_membership_change(const Membership& previous_membership) {
+  for (auto download = downloads_.begin(); download != downloads_.end();) {
+    const auto sender =
+        context_.membership->find_host(previous_membership.get_member(download->sender).host_id);
+    download->sender = sender.value_or(0);
+    download = sender ? std::next(download) : downloads_.erase(download);
+  }
+}
+
 void Downloader::run() {
   std::erase_if(downloads_, [&](const Download& download) {
     return download.next_request_time <= get_time() &&
@@ -63,9 +75,28 @@ void Downloader::run() {
             !needs_record(download.sender, download.offer));
   });
   for (Download& download : downloads_) {
-    if (await_time(download.next_request_time) && !pause_if_slow(download))
+    if (await_time(download.next_request_time) && !wait_for_stripes(download) &&
+        !pause_if_slow(download))
       request_chunks(download);
   }
+}
+
+void Downloader::handle_stripe_notice(const StripeNotice& notice) {
+  NoticeTimes& times = stripe_notice_times_[notice.alert_key];
+  times = {std::min(times.first, get_time()), get_time()};
+}
+
+bool Downloader::wait_for_stripes(Download& download) {
+  const NoticeTimes times =
+      stripe_notice_times_.get_value(compute_alert_key(download.offer.record.alert_id));
+  if (download.offer.record.alert_bytes <= context_.settings.max_wan_push_bytes ||
+      get_time() >= times.last + kStripeNoticeLifetime ||
+      get_time() >= std::max(times.first + kMaxInitialStripeWait, download.stripe_wait_end_time)) {
+    return false;
+  }
+  download.next_request_time = get_time() + kStripePollInterval;
+  if (download.chunks.empty()) download.start_time = download.next_request_time;
+  return !await_time(download.next_request_time);
 }
 
 bool Downloader::needs_record(HostIndex sender, const RecordChunk& offer) {
@@ -120,6 +151,7 @@ bool Downloader::pause_if_slow(Download& download) {
       count_chunks(download.offer.record.alert_bytes) - download.chunks.size();
   const Duration remaining = elapsed * missing_count / download.chunks.size();
   if (remaining < kMinPausedDuration) return false;
+  download.stripe_wait_end_time = get_time() + remaining;
   download.resume_time = get_time() + context_.random.draw_duration(std::min<Duration>(
                                           remaining, kMaxPausePerChunk * missing_count));
   download.next_request_time = download.resume_time;

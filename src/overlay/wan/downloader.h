@@ -16,6 +16,10 @@ namespace tocsin::overlay::wan {
 // TCP's, that window stays at 16 under 50% random loss, and it still follows a full link's rate. A
 // download ends when the alert is no longer needed, which is usually because the LAN brought it. A
 // sender has at most two, and all together hold at most 8 MiB.
+//
+// While a host of the site says that it is receiving an alert in stripes, downloads would only take
+// bandwidth from that. It may be lying, so they wait for at most 1.5 s, and a slow one for at most
+// as long as it would take.
 class Downloader : public Component {
  public:
   // Called when a sender's record has been routed, or is not needed.
@@ -30,7 +34,8 @@ class Downloader : public Component {
 
   // Returns whether the chunk advanced a download that remains incomplete.
   bool handle_chunk(HostIndex sender, RecordChunk chunk);
-  void cancel_downloads() { downloads_.clear(); }
+  void handle_stripe_notice(const StripeNotice& notice);
+  void handle_membership_change(const Membership& previous_membership);
 
  private:
   struct Download {
@@ -41,6 +46,7 @@ class Downloader : public Component {
     TimePoint start_time;
     bool has_paused = false;
     TimePoint resume_time = kDistantPast;
+    TimePoint stripe_wait_end_time = kDistantPast;
     std::uint16_t next_chunk_index = 0;
     Duration round_trip{};
     std::size_t retry_count = 0;
@@ -49,7 +55,13 @@ class Downloader : public Component {
     std::size_t received_count = 0;
   };
 
+  struct NoticeTimes {
+    TimePoint first = kNever;
+    TimePoint last = kDistantPast;
+  };
+
   void run() override;
+  [[nodiscard]] bool wait_for_stripes(Download& download);
   [[nodiscard]] bool needs_record(HostIndex sender, const RecordChunk& offer);
   [[nodiscard]] Download* find_or_add_download(HostIndex sender, const RecordChunk& offer,
                                                bool has_data);
@@ -65,6 +77,7 @@ class Downloader : public Component {
   AlertRouter& router_;
   CompletionHandler on_completion_;
   std::list<Download> downloads_;
+  BoundedMap<AlertKey, NoticeTimes, 64> stripe_notice_times_;
 };
 
 }  // namespace tocsin::overlay::wan

@@ -23,6 +23,12 @@ class RecentKeys {
   std::array<std::uint64_t, 4> keys_{};
 };
 
+enum class PeerRelease : std::uint8_t {
+  Unknown,
+  Legacy,    // 0.5.0 or earlier. It counts the datagram types from NewerChunk on as malformed.
+  Extended,  // It also accepts compressed alerts.
+};
+
 // A host of another site that this one exchanges alerts with.
 struct Partner {
   HostIndex host = 0;
@@ -56,7 +62,8 @@ struct Partner {
 // belong to sites without counted hosts, the other sites are paired again among themselves.
 [[nodiscard]] std::vector<Partner> list_partners(const Membership& membership, HostIndex self);
 
-// This host's partners. Those of the previous roster stay for ten minutes, for hosts that lag.
+// This host's partners. Those of the previous roster stay for ten minutes, for hosts that lag, and
+// those of the previous revision for 20 s.
 // A host that is not counted may be alone in its site. Without counted neighbours it takes 16
 // witnesses as fallback partners, which answer it but do not push to it.
 class PartnerTable {
@@ -73,8 +80,13 @@ class PartnerTable {
   [[nodiscard]] bool is_small_fleet() const {
     return context_.membership->get_host_count() <= kMaxWitnessCount;
   }
+  // The release of a partner or neighbour, if it has reported it.
+  [[nodiscard]] PeerRelease find_release(HostIndex host);
   // True for partners, hosts of this site, and hosts that may have this one as a fallback partner.
   [[nodiscard]] bool may_send_alerts(HostIndex host);
+  // Also true, within a budget, for any host of a fleet with an issuer. A revision can change most
+  // pairs, and a site may be several revisions behind.
+  [[nodiscard]] bool admit_alert_sender(HostIndex host);
   [[nodiscard]] std::int64_t get_site_pair_count() const;
   // Takes one event from a partner's budget, of which the whole site gets one per `site_interval`.
   [[nodiscard]] bool try_charge_budget(RateLimiter& budget, Duration site_interval,
@@ -83,6 +95,7 @@ class PartnerTable {
  private:
   const Context& context_;
   std::vector<Partner> partners_;
+  RateLimiter other_sender_budget_;
 };
 
 }  // namespace tocsin::overlay::wan

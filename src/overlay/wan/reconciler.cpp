@@ -13,6 +13,8 @@ constexpr Duration kTick = 50ms;
 // For all closed hosts of a site. The second is the size of the downloads that they start.
 constexpr double kSiteRequestsPerTick = 10;
 constexpr double kSiteBytesPerTick = 10'000;
+// From all sites together to the witnesses of one cell: about as many as those can answer.
+constexpr double kFleetRequestsPerTick = 10;
 constexpr double kClaimRequestCost = 4;
 constexpr Duration kCatchUpRetention = 1s;
 // A hostile host chooses the size of its index, so comparisons with it get a fixed share of the
@@ -57,7 +59,8 @@ PendingServices Reconciler::catch_up_with(HostIndex witness, const AlertDigest& 
   };
   add_gaps(Scope::Relayed);
   // Forgers can fill an honest witness's relayed log, and anybody can make variants.
-  const bool extends_deadline = (checks_.suspects_liars() ? required_services : gaps.services) != 0;
+  const bool extends_deadline =
+      (checks_.suspects_byzantine_peers() ? required_services : gaps.services) != 0;
   add_gaps(Scope::Needed);
   if (gaps.services == 0) {
     catch_ups_.erase(witness);
@@ -223,6 +226,12 @@ void Reconciler::run_catch_up() {
       silent_hosts.insert(silent_hosts.end(), kCopiesPerTick, host);
   }
   const double share = estimate_request_share();
+  if (is_fleet_closed_) {
+    silent_hosts.clear();
+    std::erase_if(due_hosts, [&](HostIndex host) {
+      return context_.random.draw_fraction() >= compute_request_probability(host, share);
+    });
+  }
   progress_.byte_credit += share * kSiteBytesPerTick;
   if (!due_hosts.empty() || !silent_hosts.empty()) {
     progress_.request_credit =
@@ -243,6 +252,15 @@ void Reconciler::run_catch_up() {
         send_request(due_hosts.back(), catch_ups_.at(due_hosts.back()), max_alert_bytes);
   }
   send_request_copies(std::move(silent_hosts));
+}
+
+double Reconciler::compute_request_probability(HostIndex witness, double share) const {
+  if (context_.membership->is_same_site(context_.self, witness)) return 1;
+  const FleetLayout& layout = context_.membership->get_layout();
+  const std::size_t witness_count =
+      std::max<std::size_t>(layout.get_committee(0).witness_counts[layout.get_cell(witness)], 1);
+  return share * kFleetRequestsPerTick /
+         static_cast<double>(layout.get_cell_count() * witness_count);
 }
 
 // Copies use only the credit that this tick would discard, so they delay no other request.
@@ -297,9 +315,10 @@ double Reconciler::send_request(HostIndex host, Goal& goal, double max_alert_byt
     send_datagram(context_, host, NodeRequest{{draw_key(goal.gaps.node_hashes)}});
     return 1;
   }
+  const auto byte_limit = static_cast<std::uint32_t>(
+      std::clamp<double>(max_alert_bytes, kSmallAlertBytes, kMaxEncodedAlertBytes));
   const ClaimRequest request{draw_key(goal.gaps.claim_keys),
-                             static_cast<std::uint32_t>(std::clamp<double>(
-                                 max_alert_bytes, kSmallAlertBytes, kMaxEncodedAlertBytes))};
+                             byte_limit + static_cast<std::uint8_t>(kExtensionMark - byte_limit)};
   std::uint32_t& max_requested_bytes = max_requested_bytes_[host];
   max_requested_bytes = std::max(max_requested_bytes, request.max_alert_bytes);
   send_datagram(context_, host, request);

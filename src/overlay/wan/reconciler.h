@@ -42,6 +42,8 @@ class Reconciler : public Component {
   // Call every 50 ms while a gate will open without the witnesses that do not answer. Unanswered
   // requests are then repeated at once, against packet loss.
   void report_pending_timeout() { timeout_report_time_ = get_time(); }
+  // While hundreds of sites catch up at once, each takes only its share of a witness's requests.
+  void set_fleet_closed(bool is_closed) { is_fleet_closed_ = is_closed; }
   // Required when the roster or a build changes.
   void reset_goals();
 
@@ -72,6 +74,8 @@ class Reconciler : public Component {
   [[nodiscard]] GapFinder::Scope select_relay_scope();
   void run_catch_up();
   void send_request_copies(std::vector<HostIndex> hosts);
+  // With which this host may send `witness` a request in one tick, while the fleet is closed.
+  [[nodiscard]] double compute_request_probability(HostIndex witness, double share) const;
   void notify_neighbours();
   [[nodiscard]] std::vector<Peer*> list_catching_up_neighbours() const;
   void request_nodes_from_neighbour();
@@ -96,6 +100,7 @@ class Reconciler : public Component {
   TimePoint notice_time_ = kDistantPast;
   TimePoint extension_time_ = kDistantPast;
   TimePoint timeout_report_time_ = kDistantPast;
+  bool is_fleet_closed_ = false;
   RateLimiter progress_notice_limiter_;
   BoundedMap<std::uint64_t, bool, 256> seen_notice_ids_;
 

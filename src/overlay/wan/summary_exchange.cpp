@@ -159,6 +159,7 @@ Summary SummaryExchange::make_summary() {
     if (summary.build_tags.size() == kMaxBuildTagCount) break;
     summary.build_tags.push_back(static_cast<std::uint32_t>(keys.build_key));
   }
+  summary.build_tags.push_back(kExtensionTag);
   return summary;
 }
 

@@ -20,6 +20,10 @@ class SummaryExchange : public Component {
 
   // Sends every partner a summary, at 40 per second for the site: the builds or roster changed.
   void announce_state();
+  // For a host that had no partner.
+  void resume_partner_contacts() {
+    if (next_partner_time_ == kNever && !partners_.get_partners().empty()) announce_state();
+  }
   // This host has proved a claim. Once the flood should be over, it sends 40 hosts of the site a
   // hint.
   void announce_claim(const Claim& claim);

@@ -17,8 +17,10 @@ constexpr std::size_t kMaxBurstWitnessCount = 4;
 constexpr Duration kReplyBurst = 1s;
 constexpr Duration kUploadBurst = 30s;
 constexpr Duration kUploadSlot = 500ms;
-// Earlier repetitions of a request have probably crossed the reply, or are hostile.
+// Earlier repetitions of a request have probably crossed the reply, or are hostile. They get only
+// the first kSpareReplyBurst of the budget, which other requests do not miss.
 constexpr Duration kMinRepetitionInterval = 1500ms;
+constexpr Duration kSpareReplyBurst = kReplyBurst / 4;
 constexpr Duration kRepetitionIntervalPerWitness = 250ms;
 constexpr Duration kWitnessRetention = 3min;
 // At 50% loss a chunk takes two copies on average, and more behind a full queue.
@@ -37,6 +39,15 @@ std::uint64_t compute_credit_key(HostId host_id, bool is_relayed, std::uint64_t 
 
 }  // namespace
 
+bool try_compress_record(Record& offer, Bytes& encoded_alert) {
+  std::optional<Bytes> compressed_alert = compress_alert(encoded_alert);
+  if (!compressed_alert) return false;
+  encoded_alert = std::move(*compressed_alert);
+  offer.alert_bytes = encoded_alert.size();
+  offer.sequence |= kCompressedSequenceBit;
+  return true;
+}
+
 void Uploader::grant_allowance(Partner& partner) const {
   partner.allowed_bytes = kSmallAlertBytes;
   partner.allowance_expiry_time = context_.current_time + kAllowanceDuration;
@@ -49,6 +60,11 @@ void Uploader::grant_credit(HostIndex host, const RecordChunk& offer) {
       .chunk_count = kFirstChunkCredit + kCreditPerChunk * (chunk_count - 1),
       .expiry_time =
           chunk_count == 1 ? context_.current_time + kSingleChunkCreditDuration : kNever};
+}
+
+void Uploader::send_offer(HostIndex host, const RecordChunk& offer) {
+  const bool is_compressed = (offer.record.sequence & kCompressedSequenceBit) != 0;
+  send_datagram(context_, host, is_compressed ? Datagram(NewerChunk{offer}) : Datagram(offer));
 }
 
 std::size_t Uploader::send_chunk(HostIndex host, RecordChunk offer, ByteView encoded_alert,
@@ -78,9 +94,11 @@ void Uploader::handle_chunk_request(HostIndex requester, const ChunkRequest& req
     return;
   const std::size_t chunk_count = std::min(request.chunk_indexes.size(), credit.chunk_count);
   credit.chunk_count -= chunk_count;
-  auto record = context_.load_record(to_log_kind(request.is_relayed), request.sequence);
+  auto record = context_.load_record(to_log_kind(request.is_relayed),
+                                     request.sequence & ~kCompressedSequenceBit);
   if (!record) return;
-  const Bytes encoded_alert = std::exchange(record->encoded_alert, {});
+  Bytes encoded_alert = std::exchange(record->encoded_alert, {});
+  if (record->sequence != request.sequence) try_compress_record(*record, encoded_alert);
   const RecordChunk offer{request.is_relayed, *record, request.request_id};
   for (const std::size_t index : std::span(request.chunk_indexes).first(chunk_count)) {
     if (index >= count_chunks(encoded_alert.size())) continue;
@@ -130,7 +148,8 @@ void Uploader::answer_request(HostIndex requester, const IndexRequest& request) 
 void Uploader::answer_claim_request(HostIndex requester, const ClaimRequest& request) {
   const std::uint64_t repetition_key =
       mix_bits(mix_bits(context_.get_host_id(requester)) + request.claim_key);
-  if (repetitions_.get_value(repetition_key).next_time > context_.current_time) {
+  if (repetitions_.get_value(repetition_key).next_time > context_.current_time &&
+      !fleet_budget_.has_capacity(context_.current_time, kSpareReplyBurst)) {
     // The alert may have been lost, and a closed host stops waiting for a silent witness.
     return send_reply(requester, ClaimDeferral{});
   }
@@ -148,11 +167,20 @@ void Uploader::answer_claim_request(HostIndex requester, const ClaimRequest& req
        ++index)
     record = context_.load_record(log, candidates[index].sequence);
   if (!record) return send_reply(requester, ClaimAbsence{request.claim_key});
-  const Bytes encoded_alert = std::exchange(record->encoded_alert, {});
+  Bytes encoded_alert = std::exchange(record->encoded_alert, {});
+  Datagram deferral = ClaimDeferral{};
+  if (static_cast<std::uint8_t>(request.max_alert_bytes) == kExtensionMark) {
+    deferral = DescribedDeferral{request.claim_key, record->alert_id,
+                                 encoded_alert.substr(0, kAlertHeaderBytes)};
+    try_compress_record(*record, encoded_alert);
+  } else if (may_be_unknown_to_peers(encoded_alert)) {
+    // Release 0.5.0 would ignore the chunks, and stay closed until it is upgraded.
+    return send_reply(requester, ClaimAbsence{request.claim_key});
+  }
   if (encoded_alert.size() > request.max_alert_bytes ||
       (encoded_alert.size() > kChunkBytes && !admit_upload(requester, log, encoded_alert.size()))) {
     charge_bytes(requester, kChunkBytes);  // Mostly for loading it.
-    send_datagram(context_, requester, ClaimDeferral{});
+    send_datagram(context_, requester, deferral);
     return;
   }
   if (encoded_alert.size() <= kChunkBytes && candidates.size() == 1 &&

@@ -8,8 +8,9 @@ namespace tocsin::overlay::wan {
 
 // A ClaimRequest for a larger alert is answered only now and then.
 inline constexpr std::size_t kSmallAlertBytes = 4096;
-// Beyond this many origins, relayed alerts for builds that no known host runs are probably forged.
-inline constexpr std::size_t kMaxBlindOriginCount = 8;
+
+// Turns a record of a log and its alert into their compressed form, if that is smaller.
+bool try_compress_record(Record& offer, Bytes& encoded_alert);
 
 // Sends alerts and index nodes, and bounds what other hosts can make this site send.
 //
@@ -33,6 +34,7 @@ class Uploader {
   void grant_allowance(Partner& partner) const;
   // Lets `host` request each chunk of `offer` about ten times.
   void grant_credit(HostIndex host, const RecordChunk& offer);
+  void send_offer(HostIndex host, const RecordChunk& offer);
   // Returns the bytes sent.
   std::size_t send_chunk(HostIndex host, RecordChunk offer, ByteView encoded_alert,
                          std::size_t chunk_index);

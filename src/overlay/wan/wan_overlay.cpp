@@ -3,9 +3,22 @@
 #include <set>
 
 namespace tocsin::overlay::wan {
+namespace {
 
-WanOverlay::WanOverlay(Context& context, AlertRouter& router, CheckScheduler& checks)
+bool is_acceptable(const Result<Datagram>& datagram, bool has_sender) {
+  return datagram && (has_sender || std::holds_alternative<IndexNode>(*datagram) ||
+                      std::holds_alternative<ClaimHint>(*datagram) ||
+                      std::holds_alternative<StripeNotice>(*datagram));
+}
+
+}  // namespace
+
+WanOverlay::WanOverlay(Context& context, AlertRouter& router, CheckScheduler& checks,
+                       TestAlertHandler on_test_alert)
     : context_(context),
+      router_(router),
+      checks_(checks),
+      on_test_alert_(std::move(on_test_alert)),
       reconciler(context, partners_, index_, checks),
       downloader(context, partners_, router,
                  [this](HostIndex sender, const Record& record) {
@@ -19,8 +32,7 @@ WanOverlay::WanOverlay(Context& context, AlertRouter& router, CheckScheduler& ch
 void WanOverlay::handle_datagram(std::optional<HostIndex> sender, ByteView payload) {
   if (sender && context_.is_muted(*sender)) return;
   Result<Datagram> datagram = decode_datagram(payload);
-  if (!datagram || (!sender && !std::holds_alternative<IndexNode>(*datagram) &&
-                    !std::holds_alternative<ClaimHint>(*datagram))) {
+  if (!is_acceptable(datagram, sender.has_value())) {
     ++context_.counters.malformed_message_count;
   } else if (const auto* hint = std::get_if<ClaimHint>(&*datagram)) {
     summaries.handle_hint(*hint);
@@ -33,6 +45,20 @@ void WanOverlay::handle_datagram(std::optional<HostIndex> sender, ByteView paylo
     if (admit_chunk(*sender, chunk->record.alert_bytes) &&
         downloader.handle_chunk(*sender, std::move(*chunk)))
       reconciler.handle_transfer_progress(*sender);
+  } else if (auto* unchecked = std::get_if<UncheckedChunk>(&*datagram)) {
+    handle_unchecked_chunk(*sender, std::move(unchecked->chunk));
+  } else if (const auto* test_alert = std::get_if<TestAlert>(&*datagram)) {
+    if (partners_.admit_alert_sender(*sender)) on_test_alert_(*sender, *test_alert);
+  } else if (auto* manifest = std::get_if<StripeManifest>(&*datagram)) {
+    stripes.handle_manifest(*sender, std::move(*manifest));
+  } else if (auto* stripe_chunk = std::get_if<StripeChunk>(&*datagram)) {
+    stripes.handle_chunk(*sender, std::move(*stripe_chunk));
+  } else if (const auto* acknowledgement = std::get_if<StripeAcknowledgement>(&*datagram)) {
+    stripes.handle_acknowledgement(*sender, *acknowledgement);
+  } else if (const auto* stripe_notice = std::get_if<StripeNotice>(&*datagram)) {
+    stripes.handle_notice(*stripe_notice);
+  } else if (const auto* deferral = std::get_if<DescribedDeferral>(&*datagram)) {
+    handle_deferral(*sender, *deferral);
   } else if (std::holds_alternative<ClaimDeferral>(*datagram)) {
     reconciler.handle_transfer_progress(*sender);
   } else if (const auto* notice = std::get_if<ProgressNotice>(&*datagram)) {
@@ -51,8 +77,8 @@ void WanOverlay::handle_datagram(std::optional<HostIndex> sender, ByteView paylo
   }
 }
 
-void WanOverlay::spread_newest_record(LogKind log, const Bytes& encoded_alert, bool is_origin) {
-  spreader.spread_newest_record(log, encoded_alert, is_origin);
+void WanOverlay::spread_newest_record(LogKind log, const Bytes& encoded_alert, SpreadRole role) {
+  broadcaster.spread_newest_record(log, encoded_alert, role);
   if (log == LogKind::Verified)
     summaries.announce_claim(context_.logs.verified.get_entries().back().to_offer().claim);
 }
@@ -64,14 +90,18 @@ void WanOverlay::handle_service_change() {
 
 void WanOverlay::handle_membership_change(const Membership& previous_membership) {
   partners_.handle_membership_change(previous_membership);
-  spreader.handle_membership_change();
-  downloader.cancel_downloads();
-  handle_service_change();
+  broadcaster.handle_membership_change();
+  downloader.handle_membership_change(previous_membership);
+  if (previous_membership.get_version() != context_.membership->get_version())
+    return handle_service_change();
+  // Revisions follow each other within seconds, so new partners wait for their regular summary.
+  reconciler.reset_goals();
+  summaries.resume_partner_contacts();
 }
 
 AlertDigest WanOverlay::attest_alerts() {
   uploader_.mark_as_witness();
-  return index_.get_digest();
+  return index_.get_attested_digest();
 }
 
 IndexHash WanOverlay::hash_verified_claims() {
@@ -91,10 +121,28 @@ PendingServices WanOverlay::catch_up_with(HostIndex witness, const AlertDigest& 
   return reconciler.catch_up_with(witness, digest, services);
 }
 
+// A sender that lies about the alert could as well deny having one.
+void WanOverlay::handle_deferral(HostIndex sender, const DescribedDeferral& deferral) {
+  if (has_unknown_format(deferral.alert_header) ||
+      checks_.get_verdicts().is_resolved(compute_alert_key(deferral.alert_id))) {
+    reconciler.handle_answer(sender, deferral.claim_key, deferral.alert_id);
+  } else {
+    reconciler.handle_transfer_progress(sender);
+  }
+}
+
+void WanOverlay::handle_unchecked_chunk(HostIndex sender, RecordChunk chunk) {
+  if (partners_.find_partner(sender) == nullptr || !admit_chunk(sender, chunk.data.size())) return;
+  chunk.record.encoded_alert = std::move(chunk.data);
+  if (router_.route_unchecked_alert(sender, std::move(chunk.record))) return;
+  ++context_.counters.malformed_message_count;
+  context_.penalise_host(context_.get_host_id(sender));
+}
+
 bool WanOverlay::admit_chunk(HostIndex sender, std::size_t alert_bytes) {
   return context_.settings.is_flooding_enabled &&
-         (partners_.may_send_alerts(sender) ||
-          reconciler.has_requested_alert(sender, alert_bytes)) &&
+         (reconciler.has_requested_alert(sender, alert_bytes) ||
+          partners_.admit_alert_sender(sender)) &&
          context_.get_account(context_.get_host_id(sender))
              .message_budget.try_take_tokens(context_.current_time);
 }

@@ -1,5 +1,8 @@
 #include "platform/system_load.h"
 
+#include <sched.h>
+
+#include <algorithm>
 #include <sstream>
 #include <thread>
 
@@ -14,6 +17,12 @@ bool is_cpu_saturated() {
   unsigned runnable_count = 0;
   fields >> average >> average >> average >> runnable_count;
   return runnable_count > 2 * std::thread::hardware_concurrency();
+}
+
+std::size_t count_usable_cores() {
+  cpu_set_t cores;
+  if (sched_getaffinity(0, sizeof cores, &cores) == 0) return CPU_COUNT(&cores);
+  return std::max(std::thread::hardware_concurrency(), 1U);
 }
 
 }  // namespace tocsin

@@ -12,7 +12,6 @@
 #include "platform/random.h"
 #include "platform/signals.h"
 #include "platform/system_load.h"
-#include "platform/users.h"
 
 namespace tocsin {
 namespace {
@@ -58,6 +57,8 @@ void configure_compact_heap() {}
 
 void release_free_heap() { _heapmin(); }
 
+std::size_t count_usable_cores() { return GetActiveProcessorCount(ALL_PROCESSOR_GROUPS); }
+
 // Windows has no cheap count of runnable threads. This reports whether the processors were idle for
 // under 2% of the time since the previous call.
 bool is_cpu_saturated() {
@@ -73,7 +74,5 @@ const int kReloadSignal = SIGBREAK;
 
 // No write raises a signal.
 void ignore_write_signals() {}
-
-Result<> check_user_exists(const std::string& /*user*/) { return {}; }
 
 }  // namespace tocsin

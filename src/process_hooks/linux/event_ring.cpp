@@ -13,6 +13,8 @@ Result<std::unique_ptr<EventRing>> EventRing::create(const Path& pin_directory,
   if (!rings.is_valid()) return make_system_error("cannot open map={}", path.string());
   auto ring = std::make_unique<EventRing>();
   ring->handler_ = std::move(handler);
+  ring->servers_ = FileDescriptor(bpf_obj_get((pin_directory / "service_servers").c_str()));
+  ring->service_id_ = service_id;
   const int map =
       bpf_map_create(BPF_MAP_TYPE_RINGBUF, "tocsin_events", 0, 0, kEventRingBytes, nullptr);
   if (map < 0) return make_system_error("cannot create a BPF ring buffer");
@@ -30,6 +32,11 @@ Result<std::unique_ptr<EventRing>> EventRing::create(const Path& pin_directory,
 }
 
 EventRing::~EventRing() { ring_buffer__free(buffer_); }
+
+void EventRing::set_server(std::uint32_t process_id) {
+  const ServerRecord record{process_id};
+  bpf_map_update_elem(servers_.get(), &service_id_, &record, BPF_ANY);
+}
 
 void EventRing::consume_events() {
   batch_count_ = 0;

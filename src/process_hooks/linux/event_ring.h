@@ -32,11 +32,15 @@ class EventRing {
   [[nodiscard]] int get_descriptor() const { return map_.get(); }
   // Calls the handler for the waiting events, at most kMaxBatchCount times.
   void consume_events();
+  // Starts a new ServerRecord, in which the kernel notes a failure of this process.
+  void set_server(std::uint32_t process_id);
 
  private:
   static constexpr int kMaxBatchCount = 256;
 
   FileDescriptor map_;
+  FileDescriptor servers_;
+  std::uint32_t service_id_ = 0;
   ring_buffer* buffer_ = nullptr;
   EventHandler handler_;
   int batch_count_ = 0;

@@ -8,7 +8,9 @@
 // libbpf's headers need the kernel's.
 #include <bpf/bpf_core_read.h>
 
-enum { kMaxPidNamespaceLevel = 8 };
+enum { SYS_mmap = 9, SYS_execve = 59, SYS_execveat = 322 };
+enum { PROT_EXEC = 4, MAP_ANONYMOUS = 0x20 };
+enum { kMaxPidNamespaceLevel = 8, kMemberCgroupCount = 1024 };
 
 struct EventRing {
   __uint(type, BPF_MAP_TYPE_RINGBUF);
@@ -21,6 +23,21 @@ struct {
   __type(key, __u32);
   __array(values, struct EventRing);
 } event_rings SEC(".maps");
+DEFINE_PINNED_MAP(service_servers, BPF_MAP_TYPE_ARRAY, __u32, struct ServerRecord, kServiceIdLimit);
+
+// The IDs of cgroups that find_current_service has found in a service, by their lowest bits.
+static __u64 member_cgroup_ids[kMemberCgroupCount];
+
+// The first test of a program that runs at every system call. For a service it costs no hash
+// look-up. It can stay true after a detachment, so only find_current_service permits an action.
+static __always_inline bool may_be_in_service(void) {
+  const __u64 cgroup_id = bpf_get_current_cgroup_id();
+  __u64* const entry = &member_cgroup_ids[cgroup_id % kMemberCgroupCount];
+  if (*entry == cgroup_id) return true;
+  if (!find_innermost_service(cgroup_id)) return false;
+  *entry = cgroup_id;
+  return true;
+}
 
 // Returns the ID of the task's process in the PID namespace of the service's observer, or 0.
 static __noinline __u32 get_process_id(__u32 service_id, const struct task_struct* task) {
@@ -35,6 +52,19 @@ static __noinline __u32 get_process_id(__u32 service_id, const struct task_struc
       return BPF_CORE_READ(number, nr);
   }
   return 0;
+}
+
+// Returns the file whose code the finished call has mapped, or null.
+static __always_inline const struct file* find_mapped_file(const struct task_struct* task,
+                                                           const struct pt_regs* registers) {
+  const __u64 number = registers->orig_rax;
+  if (number == SYS_execve || number == SYS_execveat) return BPF_CORE_READ(task, mm, exe_file);
+  if (number != SYS_mmap || !(registers->rdx & PROT_EXEC) || (registers->r10 & MAP_ANONYMOUS))
+    return 0;
+  struct file** const files = BPF_CORE_READ(task, files, fdt, fd);
+  const struct file* file = 0;
+  bpf_probe_read_kernel(&file, sizeof file, files + (__u32)registers->r8);
+  return file;
 }
 
 // Other events leave a quarter of the ring free, so that they cannot displace a crash.

@@ -6,6 +6,8 @@
 
 // NOLINTBEGIN(modernize-avoid-c-arrays, performance-enum-size)
 enum {
+  // Raise it when a pinned map or an event changes. A new type of event or map is no change.
+  kProcessLayoutVersion = 1,
   kServiceIdLimit = 4096,  // Service IDs are in 1..kServiceIdLimit-1.
   kMaxCgroupLevel = 16,
   kCgroupNameBytes = 256,
@@ -29,6 +31,13 @@ struct ObserverRecord {
   __u64 signal_time_ns;  // Of the latest kSignalEvent.
 };
 
+// The value of service_servers. The times are of CLOCK_BOOTTIME, or 0.
+struct ServerRecord {
+  __u64 process_id;  // Of the process that the observer regards as the service's server.
+  __u64 crash_time_ns;
+  __u64 failure_time_ns;  // When it ended, if that followed a crash or SIGKILL.
+};
+
 // Each component of an attached cgroup's path is a node, which outlives the cgroup itself.
 struct CgroupName {
   __u64 parent_node_id;
@@ -48,6 +57,10 @@ enum ProcessEventType {
   kModuleHoldEvent,  // See ModuleHolds.
   kHangupEvent,      // A task has received SIGHUP.
   kFailureEvent,     // A process has exited with a status from 1 to 127.
+  kFailedExecEvent,  // An ExecEvent, without an environment or IDs.
+  kWriteEvent,       // These three are EffectEvents; see watched_calls.h for their limits.
+  kCodeMappingEvent,
+  kConnectEvent,
 };
 
 struct ProcessEvent {
@@ -84,5 +97,11 @@ struct ExecEvent {
   __u32 is_truncated;
   char path[kExecPathBytes];
   char strings[2 * kExecStringsBytes];  // The arguments, then the environment; NUL-terminated.
+};
+
+struct EffectEvent {
+  struct ProcessEvent header;
+  int directory_descriptor;   // Of a write.
+  char text[kExecPathBytes];  // Its path argument, the mapped file's name, or the socket address.
 };
 // NOLINTEND(modernize-avoid-c-arrays, performance-enum-size)

@@ -28,6 +28,7 @@ struct path {
   struct dentry* dentry;
 };
 struct inode {
+  unsigned long i_ino;
   long long i_size;
 };
 struct file {

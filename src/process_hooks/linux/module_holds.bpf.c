@@ -6,8 +6,7 @@
 
 char LICENSE[] SEC("license") = "GPL";  // The kernel requires it for the helpers used here.
 
-enum { SYS_mmap = 9, SYS_rt_sigaction = 13, SYS_execve = 59, SYS_execveat = 322 };
-enum { PROT_EXEC = 4, MAP_ANONYMOUS = 0x20 };
+enum { SYS_rt_sigaction = 13 };
 enum { SIGILL = 4, SIGTRAP = 5, SIGSEGV = 11, SIGSTOP = 19 };
 
 struct {
@@ -20,19 +19,6 @@ struct {
 } held_modules SEC(".maps");
 // It is an LRU map, because the entry of a process that dies stays while no observer runs.
 DEFINE_PINNED_MAP(held_processes, BPF_MAP_TYPE_LRU_HASH, struct HeldProcess, __u64, 16384);
-
-// Returns the file whose code the finished call has mapped, or null.
-static __always_inline const struct file* find_mapped_file(const struct task_struct* task,
-                                                           const struct pt_regs* registers) {
-  const __u64 number = registers->orig_rax;
-  if (number == SYS_execve || number == SYS_execveat) return BPF_CORE_READ(task, mm, exe_file);
-  if (number != SYS_mmap || !(registers->rdx & PROT_EXEC) || (registers->r10 & MAP_ANONYMOUS))
-    return 0;
-  struct file** const files = BPF_CORE_READ(task, files, fdt, fd);
-  const struct file* file = 0;
-  bpf_probe_read_kernel(&file, sizeof file, files + (__u32)registers->r8);
-  return file;
-}
 
 // The tracer restores these handlers after a check's trap.
 static __always_inline bool is_handler_change(const struct pt_regs* registers) {
@@ -63,12 +49,12 @@ __noinline int is_held_module(__u32 service_id, __u64 name_hash, __u64 size_byte
 // The signal arrives before the thread returns to user space.
 SEC("tp_btf/sys_exit")
 int BPF_PROG(hold_process, const struct pt_regs* registers, long result) {
-  const __u32 service_id = find_current_service();
-  if (!service_id) return 0;
+  if (!may_be_in_service()) return 0;
   const struct task_struct* task = bpf_get_current_task_btf();
   const struct file* file = result >= 0 ? find_mapped_file(task, registers) : 0;
   const bool has_set_handler = result == 0 && is_handler_change(registers);
   if (task->ptrace && !file && !has_set_handler) return 0;
+  const __u32 service_id = find_current_service();
   const struct HeldModuleTable* table = bpf_map_lookup_elem(&held_modules, &service_id);
   if (!table) return 0;
   const bool is_traced =

@@ -1,6 +1,6 @@
 // Follows the services' cgroups, and reports the crashes, execs and listeners of their tasks. No
 // program changes a task, and none records anything about a task outside those cgroups.
-#include "process_hooks/linux/events.bpf.h"
+#include "process_hooks/linux/effect_events.bpf.h"
 // libbpf's headers need the kernel's.
 #include <bpf/bpf_tracing.h>
 
@@ -9,6 +9,7 @@ char LICENSE[] SEC("license") = "GPL";  // The kernel requires it for the helper
 enum { SIGHUP = 1, SIGILL = 4, SIGTRAP = 5, SIGABRT = 6, SIGBUS = 7, SIGFPE = 8, SIGUSR1 = 10 };
 enum { SIGSEGV = 11, SIGUSR2 = 12, SIGSYS = 31, SIG_DFL = 0, SIG_IGN = 1, SI_KERNEL = 0x80 };
 enum { SIGKILL = 9, SYS_exit_group = 231, kReturnOpcode = 0xc3 };
+enum { SYS_connect = 42, kMaxFailedArgumentCount = 32 };
 static const __u64 kMaxHandlerTimeNs = 5000000000;
 static const __u64 kMinSignalIntervalNs = 100000000;
 
@@ -65,12 +66,27 @@ int BPF_PROG(forget_cgroup, struct cgroup* cgroup) {
   return 0;
 }
 
+// Returns null unless the current task belongs to the service's server.
+static __always_inline struct ServerRecord* find_current_server(__u32 service_id) {
+  struct ServerRecord* server = bpf_map_lookup_elem(&service_servers, &service_id);
+  const __u32 process_id = get_process_id(service_id, bpf_get_current_task_btf());
+  return server && process_id && server->process_id == process_id ? server : 0;
+}
+
 static void record_fault(__u32 service_id, bool is_crash) {
   struct ServiceFault* fault = bpf_map_lookup_elem(&service_faults, &service_id);
   if (!fault) return;
   fault->time_ns = bpf_ktime_get_boot_ns();
   if (is_crash) fault->crash_time_ns = fault->time_ns;
   __sync_fetch_and_add(&fault->count, 1);
+  struct ServerRecord* server = is_crash ? find_current_server(service_id) : 0;
+  if (server) server->crash_time_ns = fault->time_ns;
+}
+
+// The restart follows as after a crash.
+static void record_kill(__u32 service_id, const struct task_struct* task) {
+  struct ServiceFault* fault = bpf_map_lookup_elem(&service_faults, &service_id);
+  if (fault && task->exit_code == SIGKILL) fault->crash_time_ns = bpf_ktime_get_boot_ns();
 }
 
 static __always_inline void sample_memory(struct MemorySample* sample, __u64 address) {
@@ -146,22 +162,11 @@ int BPF_PROG(observe_signal, int number, void* raw_info, struct k_sigaction* act
 
 // A thread that ends soon after a fault has crashed if it is still in the handler, which blocks the
 // signal, or if it reports a failure itself, as a handler with SA_NODEFER does.
-SEC("tp_btf/sched_process_exit")
-int BPF_PROG(observe_exit, struct task_struct* task) {
-  const __u32 service_id = find_current_service();
-  if (!service_id) return 0;
-  // An execution filter has killed it. The restart follows as after a crash.
-  struct ServiceFault* fault = bpf_map_lookup_elem(&service_faults, &service_id);
-  if (fault && task->ptrace && task->exit_code == SIGKILL)
-    fault->crash_time_ns = bpf_ktime_get_boot_ns();
-  // A greater status reports a signal, as after an operator's stop of a JVM.
-  const int status = task->exit_code >> 8;
-  if (status > 0 && status < 128 && task == task->group_leader)
-    report_event(service_id, kFailureEvent);
+static __always_inline void report_handled_crash(__u32 service_id, struct task_struct* task) {
   struct CrashEvent* event = bpf_task_storage_get(&handled_faults, task, 0, 0);
   if (!event || !event->signal_number ||
       bpf_ktime_get_boot_ns() - event->header.time_ns > kMaxHandlerTimeNs)
-    return 0;
+    return;
   __u64 syscall_number = 0;
   bpf_probe_read_kernel(&syscall_number, sizeof syscall_number,
                         (char*)bpf_task_pt_regs(task) + offsetof(struct pt_regs, orig_rax));
@@ -170,6 +175,22 @@ int BPF_PROG(observe_exit, struct task_struct* task) {
     record_fault(service_id, true);
     submit_event(service_id, kCrashEvent, &event->header, sizeof *event);
   }
+}
+
+SEC("tp_btf/sched_process_exit")
+int BPF_PROG(observe_exit, struct task_struct* task) {
+  const __u32 service_id = find_current_service();
+  if (!service_id) return 0;
+  // A greater status reports a signal, as after an operator's stop of a JVM.
+  const int status = task->exit_code >> 8;
+  if (status > 0 && status < 128 && task == task->group_leader)
+    report_event(service_id, kFailureEvent);
+  report_handled_crash(service_id, task);
+  if (task->ptrace) record_kill(service_id, task);  // By an execution filter.
+  const __u64 time_ns = bpf_ktime_get_boot_ns();
+  struct ServerRecord* server = find_current_server(service_id);
+  if (server && (task->exit_code == SIGKILL || time_ns - server->crash_time_ns < kMaxHandlerTimeNs))
+    server->failure_time_ns = time_ns;
   return 0;
 }
 
@@ -210,11 +231,60 @@ int BPF_PROG(observe_exec, struct task_struct* task, int old_id, struct linux_bi
   return 0;
 }
 
+// The arguments of a call that has succeeded are in the new program's memory instead.
+static __noinline void report_failed_exec(const char* path, const char* const* arguments) {
+  const __u32 service_id = find_current_service();
+  const __u32 buffer_index = 0;
+  struct ExecEvent* event = bpf_map_lookup_elem(&exec_buffers, &buffer_index);
+  if (!service_id || !event) return;
+  __builtin_memset(&event->arguments_address, 0,
+                   offsetof(struct ExecEvent, strings) - sizeof event->header);
+  if (bpf_probe_read_user_str(event->path, sizeof event->path, path) <= 1) return;
+  for (int index = 0; index < kMaxFailedArgumentCount; ++index) {
+    const char* argument = 0;
+    bpf_probe_read_user(&argument, sizeof argument, arguments + index);
+    // Reading it back from the map keeps the verifier from following each sum.
+    const __u64 offset = *(volatile __u32*)&event->arguments_bytes;
+    if (!argument || offset >= kExecStringsBytes) break;
+    const long length =
+        bpf_probe_read_user_str(event->strings + offset, kExecStringsBytes, argument);
+    if (length <= 0) break;
+    event->arguments_bytes += length;
+  }
+  const __u64 arguments_bytes = *(volatile __u32*)&event->arguments_bytes;
+  if (arguments_bytes > sizeof event->strings) return;
+  submit_event(service_id, kFailedExecEvent, &event->header,
+               offsetof(struct ExecEvent, strings) + arguments_bytes);
+}
+
+// At the exit, the kernel has made the call's arguments resident. No rarer hook can replace this
+// one; see journal/effect-monitor-cost.md.
+SEC("tp_btf/sys_exit")
+int BPF_PROG(observe_call, const struct pt_regs* registers, long result) {
+  if (!may_be_in_service()) return 0;
+  const int number = registers->orig_rax;
+  const __u64 arguments[] = {registers->rdi, registers->rsi, registers->rdx, registers->r10};
+  if (number == SYS_execve || number == SYS_execveat) {
+    const __u64* const rest = number == SYS_execve ? arguments : arguments + 1;
+    if (result < 0) report_failed_exec((const char*)rest[0], (const char**)rest[1]);
+  } else if (number == SYS_connect) {
+    report_connection((const void*)arguments[1], arguments[2]);
+  } else if (number == SYS_mmap) {
+    const struct file* file = find_mapped_file(bpf_get_current_task_btf(), registers);
+    if (file && result >= 0) report_code_mapping(file);
+  } else {
+    observe_write(number, arguments);
+  }
+  return 0;
+}
+
 // A socket enters and leaves TCP_LISTEN in the context of the task that owns it.
 SEC("tp_btf/inet_sock_set_state")
 int BPF_PROG(observe_listener, void* socket, int old_state, int new_state) {
   const bool is_closing = old_state == BPF_TCP_LISTEN && new_state == BPF_TCP_CLOSE;
   const __u32 service_id = new_state == BPF_TCP_LISTEN || is_closing ? find_current_service() : 0;
-  if (service_id) report_event(service_id, kListenerEvent);
+  if (!service_id) return 0;
+  if (is_closing) record_kill(service_id, bpf_get_current_task_btf());
+  report_event(service_id, kListenerEvent);
   return 0;
 }

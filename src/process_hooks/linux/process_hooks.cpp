@@ -6,6 +6,7 @@
 #include <linux/magic.h>
 #include <sys/vfs.h>
 
+#include <algorithm>
 #include <array>
 
 #include "platform/random.h"
@@ -20,6 +21,31 @@ namespace filesystem = std::filesystem;
 
 constexpr const char* kLinkDirectory = "process_links";
 constexpr const char* kStagedLinkDirectory = "staged_process_links";
+// An empty directory with this prefix and the version marks the layout. Version 1 may lack it.
+constexpr std::string_view kLayoutPrefix = "process_layout_";
+
+std::vector<Path> list_entries(const Path& directory) {
+  std::error_code error;
+  return {filesystem::directory_iterator(directory, error), filesystem::directory_iterator()};
+}
+
+bool is_layout_marker(const Path& path) {
+  return path.filename().native().starts_with(kLayoutPrefix);
+}
+
+Path get_layout_marker(const Path& pin_directory) {
+  return pin_directory / fmt::format("{}{}", kLayoutPrefix, int{kProcessLayoutVersion});
+}
+
+// The other version may have maps whose names this one does not know. Every map and program that
+// is pinned directly in the directory uses the shared maps, so none remains valid.
+void remove_other_layout(const Path& pin_directory) {
+  std::error_code error;
+  for (const Path& path : list_entries(pin_directory)) {
+    if (!filesystem::is_directory(path, error) || is_layout_marker(path))
+      filesystem::remove(path, error);
+  }
+}
 
 using Skeleton = std::unique_ptr<process_hooks_bpf, decltype(&process_hooks_bpf__destroy)>;
 
@@ -116,11 +142,14 @@ Result<> update_map(const FileDescriptor& map, const Key& key, const Value& valu
 Result<std::unique_ptr<ProcessHooks>> ProcessHooks::load(const Path& pin_directory) {
   std::error_code error;
   filesystem::create_directories(pin_directory, error);
+  if (has_other_layout(pin_directory)) remove_other_layout(pin_directory);
+  filesystem::create_directory(get_layout_marker(pin_directory), error);
   TOCSIN_ASSIGN_OR_RETURN(skeleton, open_skeleton(pin_directory));
   if (process_hooks_bpf__load(skeleton.get()) != 0) {
     return make_system_error(
         "cannot load the process hooks into pin_directory={}; they need root, a bpf file system, "
-        "and Linux 5.15 with BTF (CONFIG_DEBUG_INFO_BTF) and BPF tracepoints (CONFIG_BPF_EVENTS)",
+        "and Linux 5.15 with BTF (CONFIG_DEBUG_INFO_BTF) and BPF tracepoints (CONFIG_BPF_EVENTS), "
+        "without lockdown=confidentiality",
         pin_directory.string());
   }
   if (const Result<> attached = attach_programs(*skeleton, pin_directory / kStagedLinkDirectory);
@@ -138,7 +167,21 @@ Result<std::unique_ptr<ProcessHooks>> ProcessHooks::load(const Path& pin_directo
   hooks->followed_cgroups_ = duplicate_map(skeleton->maps.followed_cgroups);
   hooks->service_cgroups_ = duplicate_map(skeleton->maps.service_cgroups);
   hooks->service_observers_ = duplicate_map(skeleton->maps.service_observers);
+  hooks->service_servers_ = duplicate_map(skeleton->maps.service_servers);
   return hooks;
+}
+
+bool ProcessHooks::has_other_layout(const Path& pin_directory) {
+  const std::vector<Path> entries = list_entries(pin_directory);
+  const auto marker = std::ranges::find_if(entries, is_layout_marker);
+  if (marker != entries.end()) return *marker != get_layout_marker(pin_directory);
+  return kProcessLayoutVersion != 1 && !entries.empty();
+}
+
+ServerRecord ProcessHooks::read_server(std::uint32_t service_id) const {
+  ServerRecord record{};
+  bpf_map_lookup_elem(service_servers_.get(), &service_id, &record);
+  return record;
 }
 
 void ProcessHooks::unload(const Path& pin_directory) {
@@ -146,6 +189,8 @@ void ProcessHooks::unload(const Path& pin_directory) {
   std::error_code error;
   for (const char* name : {kLinkDirectory, kStagedLinkDirectory})
     filesystem::remove_all(pin_directory / name, error);
+  if (has_other_layout(pin_directory)) remove_other_layout(pin_directory);
+  filesystem::remove(get_layout_marker(pin_directory), error);
   const auto skeleton = open_skeleton(pin_directory);
   if (!skeleton) return;
   bpf_map* map = nullptr;

@@ -5,6 +5,7 @@
 
 #include "platform/file_descriptor.h"
 #include "platform/files.h"
+#include "process_hooks/linux/kernel_abi.h"
 
 namespace tocsin {
 
@@ -15,7 +16,11 @@ class ProcessHooks {
  public:
   // Creates the directory if necessary. Attached services stay attached: the new programs take over
   // the pinned maps, and the old ones are removed afterwards. An error names the missing feature.
+  // Pins of another kProcessLayoutVersion are removed instead, so the caller must attach each
+  // service again. Their observers then exit.
   [[nodiscard]] static Result<std::unique_ptr<ProcessHooks>> load(const Path& pin_directory);
+  // Whether the pins have another kProcessLayoutVersion than this program.
+  [[nodiscard]] static bool has_other_layout(const Path& pin_directory);
   // Detaches the programs and removes their pins.
   static void unload(const Path& pin_directory);
 
@@ -26,12 +31,15 @@ class ProcessHooks {
   // Idempotent.
   void detach_service(std::uint32_t service_id, const Path& cgroup_directory);
 
+  [[nodiscard]] ServerRecord read_server(std::uint32_t service_id) const;
+
  private:
   Path pin_directory_;
   FileDescriptor cgroup_nodes_;
   FileDescriptor followed_cgroups_;
   FileDescriptor service_cgroups_;
   FileDescriptor service_observers_;
+  FileDescriptor service_servers_;
 };
 
 }  // namespace tocsin

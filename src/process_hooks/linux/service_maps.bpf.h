@@ -24,15 +24,19 @@ DEFINE_PINNED_MAP(service_faults, BPF_MAP_TYPE_ARRAY, __u32, struct ServiceFault
 DEFINE_PINNED_MAP(service_observers, BPF_MAP_TYPE_ARRAY, __u32, struct ObserverRecord,
                   kServiceIdLimit);
 
-// Returns the ID of the innermost service whose cgroup contains the current task, or 0. Every
-// program on a global hook calls this first.
-static __always_inline __u32 find_current_service(void) {
+// Returns the ID of the innermost service whose cgroup contains the current task, or 0. A caller
+// that knows the ID of the task's own cgroup saves a helper call.
+static __always_inline __u32 find_innermost_service(__u64 own_cgroup_id) {
   __u32 service_id = 0;
   for (int level = 1; level <= kMaxCgroupLevel; ++level) {
     const __u64 cgroup_id = bpf_get_current_ancestor_cgroup_id(level);
     if (cgroup_id == 0) break;
     const __u32* entry = bpf_map_lookup_elem(&service_cgroups, &cgroup_id);
     if (entry) service_id = *entry;
+    if (cgroup_id == own_cgroup_id) break;
   }
   return service_id;
 }
+
+// Every program on a global hook calls this or may_be_in_service first.
+static __always_inline __u32 find_current_service(void) { return find_innermost_service(0); }

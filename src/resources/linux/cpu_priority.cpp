@@ -3,6 +3,7 @@
 #include <sched.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -10,8 +11,10 @@
 #include <cerrno>
 #include <cstdlib>
 
+#include "common/text.h"
 #include "platform/linux/process/procfs.h"
 #include "resources/linux/process_tree.h"
+#include "resources/priority_boost.h"
 #include "resources/system_resources.h"
 
 namespace tocsin {
@@ -73,6 +76,34 @@ bool set_group_priority(CpuPriority priority) {
   return !file.is_valid() || write(file.get(), text.data(), text.size()) >= 0 || errno != EAGAIN;
 }
 
+PriorityBoost::PriorityBoost(int process_id) {
+  if (process_id <= 0) return;
+  // An agent that was killed during a boost has left the raised value.
+  const int nice_value = getpriority(PRIO_PROCESS, process_id);
+  if ((nice_value == get_nice_value(CpuPriority::Normal) ||
+       nice_value == get_nice_value(CpuPriority::Urgent)) &&
+      set_task_priority(process_id, CpuPriority::Urgent))
+    process_id_ = process_id;
+}
+
+PriorityBoost::~PriorityBoost() {
+  if (process_id_ != 0 &&
+      getpriority(PRIO_PROCESS, process_id_) == get_nice_value(CpuPriority::Urgent))
+    set_task_priority(process_id_, CpuPriority::Normal);
+}
+
+void request_short_time_slice() {
+  // struct sched_attr of sched_setattr(2), whose kernel header conflicts with <sched.h>.
+  struct {
+    std::uint32_t size = sizeof(*this), policy = SCHED_OTHER;
+    std::uint64_t flags = 0;
+    std::int32_t nice_value = getpriority(PRIO_PROCESS, 0);
+    std::uint32_t static_priority = 0;
+    std::uint64_t runtime_ns = 100'000, deadline_ns = 0, period_ns = 0;
+  } attributes;
+  if (sched_getscheduler(0) == SCHED_OTHER) syscall(SYS_sched_setattr, 0, &attributes, 0);
+}
+
 void withhold_priority_privilege() {
   prctl(PR_CAP_AMBIENT, PR_CAP_AMBIENT_LOWER, CAP_SYS_NICE, 0, 0);
 }
@@ -85,6 +116,22 @@ void set_helper_priority(int process_id, CpuPriority priority) {
     setpriority(PRIO_PGRP, owner_id, nice_value);
     for (const int init_id : list_child_ids(owner_id)) setpriority(PRIO_PGRP, init_id, nice_value);
   }
+}
+
+Duration read_helper_cpu_time(int process_id) {
+  // The numbers of proc_pid_stat(5). The name, field 2, can contain any character.
+  enum Field : std::uint8_t { State = 3, ChildUserTime = 16, ChildSystemTime = 17 };
+  const Duration tick = Duration(std::chrono::seconds(1)) / sysconf(_SC_CLK_TCK);
+  Duration total{};
+  for (const int member_id : list_process_tree(process_id)) {
+    total += read_process_cpu_time(member_id);
+    const Bytes text = read_file(fmt::format("/proc/{}/stat", member_id)).value_or("");
+    const auto fields = split_words(ByteView(text).substr(text.rfind(')') + 1), " ");
+    if (fields.size() <= ChildSystemTime - State) continue;
+    for (const Field field : {ChildUserTime, ChildSystemTime})
+      total += tick * std::stoll(fields[field - State]);
+  }
+  return total;
 }
 
 Duration read_own_cpu_time() { return read_process_cpu_time(getpid()); }

@@ -105,17 +105,14 @@ std::uint64_t read_available_memory(const Path& root_directory) {
 
 std::uint64_t read_helper_memory(int process_id) {
   std::uint64_t total_bytes = 0;
-  for (std::vector<int> pending_ids{process_id}; !pending_ids.empty();) {
-    const std::vector<int> thread_ids = list_thread_ids(pending_ids.back());
-    pending_ids.pop_back();
+  for (const int member_id : list_process_tree(process_id)) {
+    const std::vector<int> thread_ids = list_thread_ids(member_id);
     if (thread_ids.empty()) continue;
     // A main thread that has exited shows no memory.
     const std::string status =
         read_file(fmt::format("/proc/{}/status", thread_ids.back())).value_or("");
     for (const std::string_view key : {"RssAnon:", "RssShmem:"})
       total_bytes += find_field(status, key).value_or(0) << 10;
-    for (const int thread_id : thread_ids)
-      std::ranges::copy(list_child_ids(thread_id), std::back_inserter(pending_ids));
   }
   return total_bytes;
 }

@@ -25,4 +25,15 @@ std::vector<int> list_child_ids(int thread_id) {
   return {std::istream_iterator<int>(text), {}};
 }
 
+std::vector<int> list_process_tree(int process_id) {
+  std::vector<int> process_ids{process_id};
+  for (std::size_t index = 0; index < process_ids.size(); ++index) {
+    for (const int thread_id : list_thread_ids(process_ids[index])) {
+      const std::vector<int> child_ids = list_child_ids(thread_id);
+      process_ids.insert(process_ids.end(), child_ids.begin(), child_ids.end());
+    }
+  }
+  return process_ids;
+}
+
 }  // namespace tocsin

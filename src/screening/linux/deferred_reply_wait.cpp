@@ -33,7 +33,7 @@ bool DeferredReplyWait::is_pending(Sandbox& sandbox, ReplyWaitBudget& budget) {
       std::min(current_time - std::exchange(check_time_, current_time), kMaxCheckInterval);
   // A task that has woken since the replica was idle may be between two timers.
   const std::vector<TimedWait> waits = sandbox.scan_tasks().value_or(std::vector<TimedWait>(1));
-  const bool has_timer = timer_wait_->is_pending(waits, /*excluded_task_id=*/0, sleep_time_);
+  const bool has_timer = timer_wait_->is_pending(waits, sleep_time_);
   // The reply that follows the last timer is read only in the next round.
   if (std::exchange(was_pending_, has_timer) || has_timer) return true;
   const TimePoint end_time = get_current_time();

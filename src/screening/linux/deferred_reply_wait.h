@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "sandbox/linux/replay/final_timer_wait.h"
+#include "screening/linux/final_timer_wait.h"
 
 namespace tocsin {
 

@@ -13,9 +13,9 @@ namespace tocsin {
 namespace {
 
 // The three stops of a dormant period cost about as much as reading the task in this many scans.
-constexpr std::uint64_t kBreakEvenScanCount = 64;
+constexpr std::uint64_t kBreakEvenScanCount = 12;
 constexpr std::uint64_t kMaxWaitCount = 1024;
-constexpr std::size_t kMaxCandidateCount = 4;
+constexpr std::size_t kMaxCandidateCount = 8;
 
 }  // namespace
 
@@ -40,11 +40,39 @@ void DormantTasks::interrupt_candidates() {
     task.interrupt_scan_number = scan_number_;
     if (can_become_dormant(task_id, task)) {
       task.state = State::Interrupted;
+      task.needs_scan = false;
       interrupt_task(task_id);
     } else {
       activate_task(task);
     }
   }
+}
+
+ResumeMode DormantTasks::thaw_task(int task_id) {
+  std::erase(candidate_ids_, task_id);
+  const Registers registers = read_registers(task_id).value_or(Registers{});
+  Task& task =
+      tasks_[task_id] = {.process_id = sandbox_.get_tasks().get_tasks().at(task_id).process_id,
+                         .call = {static_cast<std::int64_t>(registers.rax),
+                                  get_syscall_arguments(registers), registers.rsp}};
+  task.needs_scan = !can_become_dormant(task_id, task);
+  // Of several processes, a run often needs only one.
+  if (task.needs_scan &&
+      (is_sleep(task.call) || sandbox_.get_tasks().get_process_ids().size() == 1 ||
+       task_id != task.process_id))
+    return ResumeMode::Continue;
+  task.state = State::Restarted;
+  task.is_in_initial_call = true;
+  return ResumeMode::StopAtSyscall;
+}
+
+std::set<int> DormantTasks::list_unchanged_tasks() const {
+  std::set<int> task_ids;
+  for (const auto& [task_id, task] : tasks_) {
+    if (task.state == State::Dormant && task.is_in_initial_call) task_ids.insert(task_id);
+  }
+  for (const int task_id : list_changed_futex_tasks()) task_ids.erase(task_id);
+  return task_ids;
 }
 
 // Restarting the call must not change it, as it would with a relative timeout or MSG_WAITALL.
@@ -54,6 +82,9 @@ bool DormantTasks::can_become_dormant(int task_id, const Task& task) const {
     const int command = static_cast<int>(arguments[1]) & FUTEX_CMD_MASK;
     return command == FUTEX_WAIT_BITSET || (command == FUTEX_WAIT && arguments[3] == 0);
   }
+  // Only the workers of a pre-forking service often stay in accept while input is handled.
+  if (number == SYS_accept || number == SYS_accept4)
+    return sandbox_.get_tasks().get_process_ids().size() > 1;
   if (number != SYS_read && (number != SYS_recvfrom || (arguments[3] & MSG_WAITALL) != 0))
     return false;
   const FileDescriptor socket =
@@ -66,6 +97,7 @@ bool DormantTasks::can_become_dormant(int task_id, const Task& task) const {
 
 void DormantTasks::activate_task(Task& task) const {
   task.state = State::Active;
+  task.is_in_initial_call = false;
   task.required_wait_count = scan_number_ - task.interrupt_scan_number < kBreakEvenScanCount
                                  ? std::min(2 * task.required_wait_count, kMaxWaitCount)
                                  : kMinWaitCount;
@@ -98,13 +130,13 @@ ResumeMode DormantTasks::handle_event(const TaskEvent& event) {
 
 const BlockedSyscall* DormantTasks::find_syscall(int task_id) const {
   const auto entry = tasks_.find(task_id);
-  return entry != tasks_.end() && entry->second.state == State::Dormant ? &entry->second.call
-                                                                        : nullptr;
+  const bool is_dormant = entry != tasks_.end() && entry->second.state == State::Dormant;
+  return is_dormant && !entry->second.needs_scan ? &entry->second.call : nullptr;
 }
 
 std::vector<int> DormantTasks::list_changed_futex_tasks() const {
   const auto is_in_futex = [](const Task& task) {
-    return task.state == State::Dormant && task.call.number == SYS_futex;
+    return task.state == State::Dormant && !task.needs_scan && task.call.number == SYS_futex;
   };
   // By process ID and address. A word that cannot be read counts as changed.
   std::map<int, std::map<std::uint64_t, std::uint32_t>> words;

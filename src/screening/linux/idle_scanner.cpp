@@ -144,6 +144,25 @@ void IdleScanner::classify_sleeps() {
   sleep_states_ = std::move(states);
 }
 
+std::set<int> IdleScanner::list_unchanged_tasks() {
+  std::set<int> task_ids = dormant_tasks_.list_unchanged_tasks();
+  std::erase_if(task_ids, [this](int task_id) {
+    const BlockedSyscall* const call = dormant_tasks_.find_syscall(task_id);
+    return (call == nullptr || call->number != SYS_futex) &&
+           read_wait_kind(get_file(task_id, "wchan")) == WaitKind::Unknown &&
+           read_task_state(get_file(task_id, "stat")) != 'S';
+  });
+  return task_ids;
+}
+
+void IdleScanner::forget_sleeps() {
+  request_sleeps_.clear();
+  sleep_states_.clear();
+  long_sleep_end_times_.clear();
+  interrupted_stack_pointers_.clear();
+  has_new_long_sleep_ = false;
+}
+
 bool IdleScanner::skip_sleeps() {
   if (request_sleeps_.empty()) return false;
   const Duration min_timeout = std::ranges::min(request_sleeps_, {}, &TimedWait::timeout).timeout;

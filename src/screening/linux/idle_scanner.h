@@ -37,12 +37,21 @@ class IdleScanner {
   void observe_background_tasks();
   // Call it for every task event, and resume the task in the mode that it returns.
   [[nodiscard]] ResumeMode handle_event(const TaskEvent& event);
+  // For a replica with a checkpoint; see DormantTasks.
+  [[nodiscard]] ResumeMode thaw_task(int task_id) { return dormant_tasks_.thaw_task(task_id); }
+  [[nodiscard]] std::set<int> list_unchanged_tasks();
+  // Call it when that checkpoint is restored.
+  void forget_sleeps();
   // After a successful scan: makes the shortest request sleeps return now, because nothing else
   // would happen until they do. Returns whether there were any.
   [[nodiscard]] bool skip_sleeps();
   // A sleep that is too long to await may be a watchdog or the expiry of a login. Skipping it would
   // make later input diverge, so only a replica that runs whole sessions alone does that.
   void set_isolation(bool is_isolated) { skips_long_sleeps_ = is_isolated; }
+  [[nodiscard]] bool has_long_sleeps() const { return !long_sleep_end_times_.empty(); }
+  [[nodiscard]] bool is_long_sleep(const TimedWait::Key& key) const {
+    return long_sleep_end_times_.contains(key);
+  }
   // Whether such a sleep has been left to run since the last call.
   [[nodiscard]] bool take_new_long_sleep() { return std::exchange(has_new_long_sleep_, false); }
 

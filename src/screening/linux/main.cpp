@@ -3,7 +3,9 @@
 #include <sys/prctl.h>
 
 #include "platform/child_process.h"
+#include "platform/linux/process/process_control.h"
 #include "resources/system_resources.h"
+#include "screening/linux/edge_checks.h"
 #include "screening/linux/replica_allocator.h"
 #include "screening/screener.h"
 #include "screening/screener_launcher.h"
@@ -33,6 +35,8 @@ Result<> run_screener() {
   TOCSIN_ASSIGN_OR_RETURN(settings,
                           receive_screener_settings(kChannelDescriptor, spec.settings.limits));
   spec.settings.limits.replay_cpu_limit = kLifetimeCpuLimit;
+  // Otherwise each thread's first run maps an arena, which a restore must unmap again.
+  set_variable(spec.environment, "MALLOC_ARENA_MAX=1");
   add_exact_allocator(settings.filters, spec);
   TOCSIN_ASSIGN_OR_RETURN(
       pool, ReplicaPool::create(std::move(spec), {.warm_count = 1, .confine_caller = true}));
@@ -43,11 +47,12 @@ Result<> run_screener() {
                             receive_screener_settings(kChannelDescriptor, settings.limits));
     settings = std::move(final_settings);
   }
+  select_edge_checks(pool->get_spec(), settings);
   // The default of 50 us would double the wait for input that has no reply.
   prctl(PR_SET_TIMERSLACK, 1000);
   TOCSIN_ASSIGN_OR_RETURN(wait_descriptor, combine_channels());
   Screener screener(*pool, settings, kScreenerGuardDescriptor);
-  screener.watch_exit_request(kChannelDescriptor, wait_descriptor.get());
+  screener.watch_allowances(kChannelDescriptor, wait_descriptor.get());
   return screener.serve_requests();
 }
 

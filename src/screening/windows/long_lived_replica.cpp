@@ -14,8 +14,9 @@ constexpr std::uint64_t kMinBlockingOutputBytes = 16 << 10;
 
 }  // namespace
 
-Result<std::unique_ptr<LongLivedReplica>> LongLivedReplica::start(
-    std::unique_ptr<Replica> replica, const ScreenerSettings& settings) {
+Result<std::unique_ptr<LongLivedReplica>> LongLivedReplica::start(std::unique_ptr<Replica> replica,
+                                                                  const ScreenerSettings& settings,
+                                                                  bool /*is_for_fresh_runs*/) {
   return std::make_unique<LongLivedReplica>(std::move(replica), settings);
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "sandbox/windows/replay/client_connection.h"
+#include "sandbox/windows/replay/replica_pool.h"
 #include "screening/replica_round.h"
 #include "screening/windows/connection_threads.h"
 
@@ -12,10 +13,15 @@ class LongLivedReplica : public ReplicaRound {
  public:
   // `settings` must outlive the result.
   [[nodiscard]] static Result<std::unique_ptr<LongLivedReplica>> start(
-      std::unique_ptr<Replica> replica, const ScreenerSettings& settings);
+      std::unique_ptr<Replica> replica, const ScreenerSettings& settings, bool is_for_fresh_runs);
   LongLivedReplica(std::unique_ptr<Replica> replica, const ScreenerSettings& settings);
 
+  [[nodiscard]] bool reports_edges() const { return false; }
+  [[nodiscard]] bool take_checkpoint_attempt() { return false; }
+  [[nodiscard]] std::uint64_t make_checkpoint(std::uint64_t /*max_snapshot_bytes*/) { return 0; }
+  [[nodiscard]] bool restore_checkpoint() { return false; }
   void clear_round() { clear_result(); }
+  void start_round(std::size_t /*step_count*/) { restart_limits(); }
   void restart_limits();
   void check_round_limits();
   bool wait_for_activity(pollfd& entry, Duration timeout);
@@ -27,6 +33,7 @@ class LongLivedReplica : public ReplicaRound {
   void simulate_helper_output() {
     replica_->set_conditions({.helper_output = Bytes(kHelperOutput)});
   }
+  void advance_clocks() {}  // No run here has a pending sleep.
   void set_isolation(bool is_isolated) { is_isolated_ = is_isolated; }
 
   [[nodiscard]] bool has_request_sleeps() const { return !threads_.get_sleeps().empty(); }
@@ -101,6 +108,11 @@ inline bool drain_connections(const std::vector<ReplicaConnection*>& connections
   bool has_transferred = false;
   for (ReplicaConnection* connection : connections) has_transferred |= connection->drain_output();
   return has_transferred;
+}
+
+// The screener reads no Allowance, so it never has the memory for one.
+[[nodiscard]] inline bool start_spare_replica(ReplicaPool& /*pool*/, int /*interrupt_descriptor*/) {
+  return false;
 }
 
 struct StepWaits {

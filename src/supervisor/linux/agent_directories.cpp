@@ -15,7 +15,6 @@ namespace tocsin {
 namespace {
 
 constexpr std::size_t kMaxScannedFileBytes = 256 << 10;
-constexpr std::size_t kMaxPublicNameCount = 256;
 constexpr std::string_view kPathDelimiters = " \t\r\n\"'`=:;,()<>[]{}|";
 // The agent's unit or shell sets these for the agent's own directories.
 constexpr auto kAgentVariables = std::to_array<std::string_view>(
@@ -82,35 +81,31 @@ bool is_named_for_agent(const Path& directory) {
   return directory.filename().native().find("tocsin") != std::string::npos;
 }
 
-// Editors and package managers keep copies under names such as ".tocsin.toml.swp".
-bool is_private_entry(const Path& entry, const std::vector<std::string>& private_paths) {
-  const std::string name = entry.filename();
-  return std::ranges::any_of(private_paths, [&](const Path& path) {
-    if (path.parent_path() != entry.parent_path()) return false;
-    const std::string private_name = path.filename();
-    return name == private_name || (private_name.find('.') != std::string::npos &&
-                                    name.find(private_name) != std::string::npos);
-  });
-}
-
 std::optional<AgentDirectory> inspect_directory(const std::string& path,
                                                 const std::vector<std::string>& private_paths,
                                                 const std::vector<std::string>& private_links) {
   const unsigned mode = read_file_metadata(path).mode;
   if (!S_ISDIR(mode) || (mode & S_IWOTH) != 0 || path == "/") return std::nullopt;
-  const bool admits_other_files = is_named_for_agent(path) && access(path.c_str(), W_OK) != 0;
+  const bool is_reserved = is_named_for_agent(path) && access(path.c_str(), W_OK) != 0;
+  bool has_private_file = false;
   AgentDirectory directory{path};
+  for (const Path private_path : private_paths) {
+    if (private_path.parent_path() != path) continue;
+    directory.private_names.insert(private_path.filename());
+    has_private_file |= S_ISREG(read_file_metadata(private_path).mode);
+  }
   std::error_code error;
   for (std::filesystem::directory_iterator entry(path, error), end; !error && entry != end;
        entry.increment(error)) {
-    if (is_private_entry(entry->path(), private_paths)) continue;
+    if (directory.is_private_name(entry->path().filename())) continue;
     const bool is_agent_entry =
         entry->path().filename() == "inventory.csv" ||
         std::ranges::count(private_links, entry->path().native()) > 0 ||
         std::ranges::any_of(private_paths, [&](const std::string& private_path) {
           return is_within_directory(private_path, entry->path().native());
         });
-    if ((!is_agent_entry && !admits_other_files) ||
+    directory.is_shared |= !is_agent_entry && !is_reserved;
+    if ((directory.is_shared && !has_private_file) ||
         directory.public_names.size() == kMaxPublicNameCount) {
       return std::nullopt;
     }
@@ -120,6 +115,14 @@ std::optional<AgentDirectory> inspect_directory(const std::string& path,
 }
 
 }  // namespace
+
+// Editors and package managers keep copies under names such as ".tocsin.toml.swp".
+bool AgentDirectory::is_private_name(const std::string& name) const {
+  return std::ranges::any_of(private_names, [&](const std::string& private_name) {
+    return name == private_name || (private_name.find('.') != std::string::npos &&
+                                    name.find(private_name) != std::string::npos);
+  });
+}
 
 std::vector<AgentDirectory> list_agent_directories(const std::vector<std::string>& private_paths,
                                                    const std::vector<std::string>& private_links,

@@ -27,11 +27,6 @@ class BuildFlag {
     if (flag_) flag_->clear();
   }
 
-  // The guard passes these sockets' input even while the gate is closed.
-  void set_stop_command_sockets(std::span<const std::uint32_t> inodes) {
-    if (flag_) flag_->set_socket_inodes(inodes);
-  }
-
   [[nodiscard]] bool has_flag() const { return flag_ != nullptr; }
   void clear_if_changed(const BuildId& build_id) {
     if (build_id != build_id_) clear();

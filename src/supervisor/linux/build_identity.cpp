@@ -53,43 +53,7 @@ std::string describe_script_settings(const ReplicaSettings& settings) {
   return text;
 }
 
-bool is_open_code_file(const std::pair<const std::string, ReplicaFile>& entry) {
-  return entry.second.role == FileRole::Code && entry.second.descriptor;
-}
-
-// True if the run of `other` has each code file of `spec`, or would load the same version.
-bool can_load_code_files(const ReplicaSpec& spec, const ReplicaSpec& other) {
-  return std::ranges::all_of(spec.files, [&](const auto& entry) {
-    if (!is_open_code_file(entry)) return true;
-    const FileMetadata metadata = read_file_metadata(entry.second.descriptor->get());
-    const auto match = other.files.find(entry.first);
-    if (match != other.files.end() && match->second.descriptor)
-      return metadata == read_file_metadata(match->second.descriptor->get());
-    const Path path = entry.first;
-    return metadata == read_file_metadata(path) &&
-           std::ranges::none_of(other.files, [&](const auto& candidate) {
-             return !spec.files.contains(candidate.first) &&
-                    Path(candidate.first).filename() == path.filename();
-           });
-  });
-}
-
 }  // namespace
-
-bool is_same_installation(ReplicaSpec first, ReplicaSpec second) {
-  const bool has_changed_symlink = std::ranges::any_of(first.symlinks, [&](const auto& entry) {
-    const auto match = second.symlinks.find(entry.first);
-    return match != second.symlinks.end() && match->second != entry.second;
-  });
-  if (first.program != second.program || has_changed_symlink ||
-      !can_load_code_files(first, second) || !can_load_code_files(second, first)) {
-    return false;
-  }
-  std::erase_if(first.files, is_open_code_file);
-  std::erase_if(second.files, is_open_code_file);
-  BuildHasher hasher;
-  return hasher.compute_build_id(first) == hasher.compute_build_id(second);
-}
 
 Digest BuildHasher::hash_open_file(const std::string& path, int descriptor) {
   const FileMetadata metadata = read_file_metadata(descriptor);

@@ -28,8 +28,4 @@ class BuildHasher {
   std::map<std::string, HashedFile> hashed_files_;
 };
 
-// True if two runs on this host have one build, except for installed code files that only one of
-// them has loaded. It reads no code file.
-[[nodiscard]] bool is_same_installation(ReplicaSpec first, ReplicaSpec second);
-
 }  // namespace tocsin

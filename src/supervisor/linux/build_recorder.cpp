@@ -33,6 +33,7 @@ BuildRecorder::BuildRecorder(ReplicaSpec spec, std::vector<std::string> private_
     : builder_(std::move(spec), std::move(private_paths)) {
   installation_time_ns ? builder_.set_installation_time(*installation_time_ns)
                        : accept_installed_files();
+  builder_.set_deployment_time(builder_.get_installation_time());
   keep_first_error(builder_.add_configured_paths());
   builder_.add_scratch_directory(builder_.get_spec().working_directory);
   for (const std::string& path : late_libraries) {
@@ -102,7 +103,7 @@ void BuildRecorder::record_launch(int task_id) {
              read_task_strings(task_id, "environ"), read_task_link(task_id, "cwd"),
              static_cast<std::uint32_t>(read_status_number(task_id, "Uid")),
              static_cast<std::uint32_t>(read_status_number(task_id, "Gid"))});
-  created_paths_.clear();  // Replicas may start here.
+  builder_.forget_created_paths();  // Replicas may start here.
   record_executable(task_id);
 }
 
@@ -158,7 +159,10 @@ bool BuildRecorder::record_server_start(int task_id) {
   const bool is_successor = !builder_.get_spec().files.contains(executable);
   const Result<bool> has_changed = builder_.refresh_files();
   if (!has_changed) keep_first_error(forward_error(has_changed));
-  if (is_new || has_changed.value_or(true)) accept_installed_files();
+  if (is_new || has_changed.value_or(true)) {
+    accept_installed_files();
+    builder_.set_deployment_time(builder_.get_installation_time());
+  }
   if (!is_new) return has_changed.value_or(true);
   record_executable(task_id);
   if (is_successor)
@@ -190,27 +194,20 @@ void BuildRecorder::record_startup_syscall(int task_id, const Registers& registe
   using enum AccessKind;
   if (const auto gap = read_start_gap(builder_.get_spec(), task_id, registers))
     builder_.add_start_gap(*gap);
-  const std::optional<Path> path = read_path_argument(task_id, registers);
-  if (!path) return;
-  const AccessKind kind = get_access_kind(registers);
-  const auto result = static_cast<std::int64_t>(registers.rax);
-  if (result < 0 && !(kind == MakeDirectory && result == -EEXIST))
-    return builder_.add_absent_path(*path);
-  if (is_kernel_path(*path)) return;
-  if (kind == Bind || (kind == MakeDirectory && result == 0)) {
-    builder_.add_scratch_directory(builder_.add_symlinks(*path).parent_path());
-    created_paths_.insert(builder_.add_symlinks(*path));
-  } else if (is_within_any_directory(path->lexically_normal().native(), created_paths_)) {
-    return;  // A replica creates the directory itself.
-  } else if (kind == MakeDirectory || kind == EnterDirectory) {
-    builder_.add_scratch_directory(*path);
-  } else if (kind == Update || kind == Truncate) {
-    builder_.add_written_file(*path, /*keeps_content=*/kind == Update);
-  } else if (auto file = reopen_descriptor(task_id, kind == Read ? static_cast<int>(result) : -1)) {
-    keep_first_error(builder_.add_read_file(*path, std::move(*file)));
-  } else {
-    builder_.add_empty_directory(*path);
+  const std::optional<PathAccess> access = read_path_access(task_id, registers);
+  if (!access) return;
+  if (access->error_number != 0 &&
+      !(access->kind == MakeDirectory && access->error_number == EEXIST))
+    return builder_.add_absent_path(access->path);
+  // A package may link to a file in /etc that the start only examines, as Python does with the
+  // source of a compiled module.
+  if (access->kind == Lookup && find_runtime_directory(builder_.get_spec(), access->path)) {
+    if (auto file = open_regular_file(access->path);
+        file && is_public_system_file(access->path, file->get()))
+      std::ignore = builder_.add_open_file(access->path, std::move(*file), FileRole::Support);
   }
+  const int descriptor = access->kind == Read ? static_cast<int>(registers.rax) : -1;
+  keep_first_error(builder_.add_access(*access, reopen_descriptor(task_id, descriptor)));
 }
 
 bool BuildRecorder::record_reload_syscall(int task_id, const Registers& registers) {
@@ -257,7 +254,8 @@ bool BuildRecorder::record_library(int task_id, int descriptor, bool is_starting
     return false;
   }
   // A new version at a path of the build is an update.
-  if (!files.contains(path) && !builder_.is_installed(file->get())) {
+  if (!files.contains(path) &&
+      !(is_starting ? builder_.is_installed(file->get()) : builder_.is_deployed(file->get()))) {
     if (!is_complete_) keep_first_error(builder_.add_extracted_library(std::move(*file)));
     return false;
   }

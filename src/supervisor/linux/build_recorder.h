@@ -96,7 +96,6 @@ class BuildRecorder {
   std::string server_executable_;
   Launch server_launch_;
   std::map<int, std::shared_ptr<const Launch>> launches_by_task_;
-  std::set<std::string> created_paths_;
   mutable std::set<Bytes> tls_keys_;  // See substitute_tls_files.
   std::string first_error_;
   bool is_complete_ = false;

@@ -17,6 +17,7 @@ inline void dispatch_event(const std::shared_ptr<const LiveServiceHandlers>& sha
   call_handler(handlers->on_ready, std::get_if<RunningService>(&event));
   call_handler(handlers->on_crash, std::get_if<ServiceCrash>(&event));
   call_handler(handlers->on_exec, std::get_if<ServiceExec>(&event));
+  call_handler(handlers->on_effect, std::get_if<Effect>(&event));
   if (stop)
     call_handler(stop->is_partial ? handlers->on_partial_stop : handlers->on_stopped,
                  &stop->reason);

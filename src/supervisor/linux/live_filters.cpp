@@ -36,10 +36,14 @@ void LiveFilters::apply_filters() {
 }
 
 void LiveFilters::report_progress() {
-  const bool is_reported = last_report_.update_id == update_.update_id &&
-                           last_report_.failures == enforcer_->get_failures();
-  if (is_reported || enforcer_->is_update_pending()) return;
-  last_report_ = {update_.update_id, enforcer_->get_failures()};
+  LiveChecks& effects = exec_check_.get_effects();
+  effects.advance_state(task_ids_);
+  std::map<BugId, std::string> failures = enforcer_->get_failures();
+  failures.merge(effects.list_failures());
+  const bool is_reported =
+      last_report_.update_id == update_.update_id && last_report_.failures == failures;
+  if (is_reported || enforcer_->is_update_pending() || effects.is_pending()) return;
+  last_report_ = {update_.update_id, std::move(failures)};
   report_event_(last_report_);
 }
 
@@ -71,12 +75,14 @@ bool LiveFilters::handle_event(const TaskEvent& event) {
   std::erase_if(deferred_events_,
                 [&](const auto& deferred) { return deferred.first.task_id == event.task_id; });
   const ExecCheck::Outcome outcome = exec_check_.handle_event(event);
-  if (outcome == ExecCheck::Outcome::Refused) resume_task(event.task_id);
+  const ResumeMode mode =
+      needs_system_call_stops(event.task_id) ? ResumeMode::StopAtSyscall : ResumeMode::Continue;
+  if (outcome == ExecCheck::Outcome::Consumed) resume_task(event.task_id, mode);
   if (outcome != ExecCheck::Outcome::Unaffected) return true;
   const auto [is_consumed, hit] = enforcer_->handle_event(event);
   if (hit && hit->action == HitAction::EndedProcess) ended_process_ids_.insert(hit->process_id);
   if (hit) report_event_(*hit);
-  if (is_consumed) resume_task(event.task_id);
+  if (is_consumed) resume_task(event.task_id, mode);
   return is_consumed;
 }
 

@@ -42,6 +42,9 @@ class LiveFilters {
 
   // Returns true if the stop belonged to a check, which has resumed or paused the task.
   bool handle_event(const TaskEvent& event);
+  [[nodiscard]] bool needs_system_call_stops(int task_id) const {
+    return exec_check_.get_effects().needs_system_call_stops(task_id);
+  }
   // Forgets a process that has ended. Returns true if a hit ended it.
   bool remove_process(int process_id) { return ended_process_ids_.erase(process_id) != 0; }
 
@@ -52,7 +55,7 @@ class LiveFilters {
   EventSink report_event_;
   std::unique_ptr<ExecutionFilterEnforcer> enforcer_ =
       ExecutionFilterEnforcer::create(EnforcementMode::Live);
-  ExecCheck exec_check_{*enforcer_, report_event_, report_event_};
+  ExecCheck exec_check_{*enforcer_, report_event_, report_event_, report_event_};
   FilterUpdate update_;
   FilterReport last_report_;
   std::shared_ptr<BuildImages> build_;

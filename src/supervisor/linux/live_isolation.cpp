@@ -12,6 +12,7 @@
 #include <set>
 
 #include "platform/child_process.h"
+#include "platform/clock.h"
 #include "platform/linux/confinement/namespaces.h"
 #include "platform/linux/io/open_file.h"
 #include "platform/linux/process/process_control.h"
@@ -19,18 +20,23 @@
 namespace tocsin {
 namespace {
 
+// A younger entry may be an editor's temporary file, which is about to replace a private one.
+constexpr Duration kMinPublicEntryAge = std::chrono::seconds(1);
+
 std::optional<struct stat> read_entry_status(int directory, const std::string& path) {
   struct stat status {};
   if (fstatat(directory, path.c_str(), &status, AT_SYMLINK_NOFOLLOW) != 0) return std::nullopt;
   return status;
 }
 
-// Like bind_mount, but it follows no symlink at the end of either path.
+// Like bind_mount, but it follows no symlink at the end of either path. open_tree would need a
+// mount namespace, which apply_isolation forbids.
 Result<> bind_entry(int directory, const std::string& source, const std::string& target) {
-  const FileDescriptor tree(
-      open_tree(directory, source.c_str(),
-                OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC | AT_RECURSIVE | AT_SYMLINK_NOFOLLOW));
-  if (move_mount(tree.get(), "", AT_FDCWD, target.c_str(), MOVE_MOUNT_F_EMPTY_PATH) != 0)
+  constexpr int kFlags = O_PATH | O_NOFOLLOW | O_CLOEXEC;
+  const FileDescriptor source_file(openat(directory, source.c_str(), kFlags));
+  const FileDescriptor target_file(open(target.c_str(), kFlags));
+  if (!bind_mount(fmt::format("/proc/self/fd/{}", source_file.get()),
+                  fmt::format("/proc/self/fd/{}", target_file.get())))
     return make_system_error("cannot bind source={} to target={}", source, target);
   return {};
 }
@@ -56,6 +62,17 @@ Result<> show_entry(int original, const Path& target) {
   // The kernel mounts nothing on a file that has been deleted.
   umount2(target.c_str(), MNT_DETACH | UMOUNT_NOFOLLOW);
   return bind_entry(original, target.filename(), target);
+}
+
+bool is_directory_entry(int directory, const std::string& name) {
+  return S_ISDIR(read_entry_status(directory, name).value_or((struct stat){}).st_mode);
+}
+
+Result<> create_mount_point(int original, int substitute, const std::string& name) {
+  if ((is_directory_entry(original, name) ? mkdirat(substitute, name.c_str(), 0)
+                                          : mknodat(substitute, name.c_str(), S_IFREG, 0)) != 0)
+    return make_system_error("cannot create a mount point for name={}", name);
+  return {};
 }
 
 void add_path(std::vector<std::string>& paths, std::string path) {
@@ -99,22 +116,48 @@ Result<> IsolationMounts::mount_substitute(Substitute& substitute) {
   FileDescriptor& original = substitute.original;
   original = FileDescriptor(open(path.c_str(), O_PATH | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
   if (!original.is_valid()) return {};
-  const auto is_file = [&](const std::string& name) {
-    return !S_ISDIR(read_entry_status(original.get(), name).value_or((struct stat){}).st_mode);
-  };
   if (std::ranges::any_of(directory.public_names, [&](const std::string& name) {
-        return name != "inventory.csv" && is_file(name);
+        return name != "inventory.csv" && !is_directory_entry(original.get(), name);
       })) {
     watch_directory(path);
   }
   TOCSIN_RETURN_IF_ERROR(mount_tmpfs(path, "mode=755"));
+  substitute.writable_mount.reset(
+      directory.is_shared ? open_tree(AT_FDCWD, path.c_str(), OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC)
+                          : open(path.c_str(), O_PATH | O_CLOEXEC));
   for (const std::string& name : directory.public_names) {
-    const Path target = path / name;
-    if ((is_file(name) ? mknod(target.c_str(), S_IFREG, 0) : mkdir(target.c_str(), 0)) != 0)
-      return make_system_error("cannot create a mount point at path={}", target.native());
-    TOCSIN_RETURN_IF_ERROR(show_entry(original.get(), target));
+    TOCSIN_RETURN_IF_ERROR(
+        create_mount_point(original.get(), substitute.writable_mount.get(), name));
+    TOCSIN_RETURN_IF_ERROR(show_entry(original.get(), path / name));
   }
   return make_mount_read_only(path);
+}
+
+void IsolationMounts::follow_entries(Substitute& substitute) {
+  AgentDirectory& directory = substitute.directory;
+  const int original = substitute.original.get();
+  const int writable = substitute.writable_mount.get();
+  std::erase_if(directory.public_names, [&](const std::string& name) {
+    if (read_entry_status(original, name)) return false;
+    const int flags = is_directory_entry(writable, name) ? AT_REMOVEDIR : 0;
+    umount2((Path(directory.path) / name).c_str(), MNT_DETACH | UMOUNT_NOFOLLOW);
+    return unlinkat(writable, name.c_str(), flags) == 0;
+  });
+  auto previous_names = std::exchange(substitute.new_names, {});
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(fmt::format("/proc/self/fd/{}", original), error),
+       end;
+       !error && entry != end && directory.public_names.size() < kMaxPublicNameCount;
+       entry.increment(error)) {
+    const std::string name = entry->path().filename();
+    if (directory.is_private_name(name) || directory.public_names.contains(name)) continue;
+    const TimePoint first_time = previous_names.try_emplace(name, get_current_time()).first->second;
+    if (get_current_time() < first_time + kMinPublicEntryAge) {
+      substitute.new_names.emplace(name, first_time);
+    } else if (create_mount_point(original, writable, name)) {
+      directory.public_names.insert(name);
+    }
+  }
 }
 
 // After a failure cover_paths still hides the private paths one by one.
@@ -125,6 +168,7 @@ void IsolationMounts::refresh_substitute(Substitute& substitute) {
     std::ignore = mount_substitute(substitute);
     return;
   }
+  if (substitute.directory.is_shared) follow_entries(substitute);
   for (const std::string& name : substitute.directory.public_names)
     std::ignore = show_entry(substitute.original.get(), path / name);
 }
@@ -185,7 +229,7 @@ Result<> IsolationMounts::apply_isolation() {
     std::ranges::move(locate_path(mounts, path), std::back_inserter(private_locations_));
   for (const AgentDirectory& directory : isolation_.agent_directories) {
     for (std::string& name : list_all_names(mounts, directory.path))
-      substitutes_.push_back({{std::move(name), directory.public_names}, {}});
+      substitutes_.emplace_back(Substitute{directory}).directory.path = std::move(name);
   }
   TOCSIN_RETURN_IF_ERROR(isolate_mount_propagation());
   TOCSIN_RETURN_IF_ERROR(pin_parent_directories());

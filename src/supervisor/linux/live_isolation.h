@@ -1,9 +1,11 @@
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
 #include "common/result.h"
+#include "common/time.h"
 #include "platform/file_descriptor.h"
 #include "platform/files.h"
 #include "supervisor/linux/agent_directories.h"
@@ -39,11 +41,14 @@ class IsolationMounts {
   struct Substitute {
     AgentDirectory directory;
     FileDescriptor original;
+    FileDescriptor writable_mount;  // Of the substitute. The service has no path to it.
+    std::map<std::string, TimePoint> new_names;  // With the time at which each was first seen.
   };
 
   void watch_directory(const Path& path);
   [[nodiscard]] Result<> mount_substitute(Substitute& substitute);
   void refresh_substitute(Substitute& substitute);
+  static void follow_entries(Substitute& substitute);
   [[nodiscard]] Result<> cover_aliases();
   [[nodiscard]] Result<> cover_paths() const;
   [[nodiscard]] Result<> pin_parent_directories() const;

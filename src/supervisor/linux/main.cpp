@@ -1,40 +1,20 @@
-// tocsin-supervisor                    Spawned by the agent, with its channel and lock as
-// descriptors. tocsin-supervisor SOCKET COMMAND...  Executed by `tocsin exec`.
-// tocsin-supervisor --flush-signals    The last ExecStop= of a unit.
-
+// tocsin-supervisor runs one `command` service behind the proxy. The agent starts it, with a
+// channel and an InstanceLock as descriptors.
 #include <sys/stat.h>
 
 #include "platform/child_process.h"
 #include "platform/linux/process/process_control.h"
 #include "supervisor/linux/instance_lock.h"
-#include "supervisor/linux/service_manager.h"
-#include "supervisor/linux/signal_barrier.h"
 #include "supervisor/linux/supervisor.h"
 
-namespace tocsin {
-namespace {
-
-Result<int> run_main(const std::vector<std::string>& arguments) {
-  if (arguments.empty() && S_ISSOCK(read_file_metadata(kChannelDescriptor).mode)) {
-    set_close_on_exec(kChannelDescriptor);
-    set_close_on_exec(kInstanceLockDescriptor);
-    return run_supervisor(AgentLink(FileDescriptor(kChannelDescriptor)), {});
+int main() {
+  using tocsin::kChannelDescriptor;
+  if (!S_ISSOCK(tocsin::read_file_metadata(kChannelDescriptor).mode)) {
+    fmt::print(stderr, "tocsin-supervisor: this program is started by `tocsin agent`\n");
+    return 1;
   }
-  if (arguments.size() == 1 && arguments[0] == "--flush-signals") {
-    wait_for_forwarded_signals();
-    return 0;
-  }
-  if (arguments.size() < 2)
-    return make_error("this program is started by `tocsin agent` or `tocsin exec`");
-  return run_supervisor(AgentLink(Path(arguments[0])), {arguments.begin() + 1, arguments.end()});
-}
-
-}  // namespace
-}  // namespace tocsin
-
-int main(int argument_count, char** arguments) {
-  const tocsin::Result<int> exit_status =
-      tocsin::run_main({arguments + 1, arguments + argument_count});
-  if (!exit_status) tocsin::print_diagnostic("tocsin-supervisor: " + exit_status.error().message);
-  return exit_status.value_or(1);
+  tocsin::set_close_on_exec(kChannelDescriptor);
+  tocsin::set_close_on_exec(tocsin::kInstanceLockDescriptor);
+  tocsin::run_supervisor(tocsin::FileDescriptor(kChannelDescriptor));
+  return 0;
 }

@@ -1,6 +1,5 @@
 #include "supervisor/linux/protocol.h"
 
-#include "platform/linux/network/socket_diagnostics.h"
 #include "sandbox/linux/confinement/descriptor_message.h"
 #include "sandbox/linux/spec/spec_encoding.h"
 #include "supervisor/protocol.pb.h"
@@ -41,10 +40,7 @@ void encode_settings(const SupervisorSettings& settings, wire::Settings& message
                                           settings.private_links.end());
   message.set_stop_timeout_ns(settings.stop_timeout.count());
   message.set_service_port(settings.service_port);
-  message.set_accepts_ipv6_clients(settings.accepts_ipv6_clients);
-  message.set_has_only_ipv4_listeners(settings.has_only_ipv4_listeners);
-  message.set_expects_proxy_header(settings.expects_proxy_header);
-  message.set_translates_packet_info(settings.translates_packet_info);
+  message.set_proxy_header(settings.proxy_header);
   message.set_has_stopping_predecessor(settings.has_stopping_predecessor);
   *message.mutable_replica() = encode_replica_settings(settings.replica);
 }
@@ -60,10 +56,7 @@ SupervisorSettings decode_settings(const wire::Settings& message) {
       .replica = decode_replica_settings(message.replica()),
       .stop_timeout = Duration(message.stop_timeout_ns()),
       .service_port = static_cast<std::uint16_t>(message.service_port()),
-      .accepts_ipv6_clients = message.accepts_ipv6_clients(),
-      .has_only_ipv4_listeners = message.has_only_ipv4_listeners(),
-      .expects_proxy_header = message.expects_proxy_header(),
-      .translates_packet_info = message.translates_packet_info(),
+      .proxy_header = message.proxy_header(),
       .has_stopping_predecessor = message.has_stopping_predecessor()};
   settings.private_links = {message.private_links().begin(), message.private_links().end()};
   if (message.backend_port() != 0) {
@@ -71,6 +64,19 @@ SupervisorSettings decode_settings(const wire::Settings& message) {
                         static_cast<std::uint16_t>(message.backend_port())};
   }
   return settings;
+}
+
+void encode_call(const ExecCall& call, wire::Exec& message) {
+  message.set_path(call.path);
+  message.mutable_arguments()->Assign(call.arguments.begin(), call.arguments.end());
+  if (is_effect_type(call.type)) message.set_effect_type(static_cast<std::uint32_t>(call.type));
+}
+
+ExecCall decode_call(const wire::Exec& message) {
+  ExecCall call{message.path(), {message.arguments().begin(), message.arguments().end()}};
+  if (is_known_violation_type(message.effect_type()))
+    call.type = static_cast<ViolationType>(message.effect_type());
+  return call;
 }
 
 struct EventEncoder {
@@ -81,8 +87,8 @@ struct EventEncoder {
     *ready.mutable_spec() = encode_replica_spec(service.replica_spec, descriptors);
     ready.set_backend_address(service.backend.address);
     ready.set_backend_port(service.backend.port);
+    ready.set_tls_error(service.tls_error);
     ready.set_version(service.monitor_version);
-    ready.set_accepts_filter_updates(service.accepts_filter_updates);
     for (const BackendRoute& route : service.routes) {
       wire::Route& entry = *ready.add_routes();
       entry.set_public_address(route.public_address);
@@ -93,8 +99,10 @@ struct EventEncoder {
       entry.set_is_public(route.is_public);
       entry.set_is_closed(route.is_closed);
       entry.set_is_connected(route.is_connected);
+      entry.set_uses_tls(route.uses_tls);
     }
     encode_strings(service.unprotected_ports, ready.mutable_unprotected_ports());
+    encode_strings(service.port_warnings, ready.mutable_port_warnings());
     ready.set_carries_build_flag(service.build_flag != nullptr);
     if (service.build_flag) descriptors.push_back(service.build_flag->get_descriptor()->get());
   }
@@ -115,18 +123,16 @@ struct EventEncoder {
   void operator()(const ServiceExec& exec) {
     message.set_time_ns(exec.time.time_since_epoch().count());
     message.set_process_id(exec.process_id);
-    message.mutable_exec()->set_path(exec.call.path);
-    message.mutable_exec()->mutable_arguments()->Assign(exec.call.arguments.begin(),
-                                                        exec.call.arguments.end());
+    encode_call({exec.call.path, exec.call.arguments}, *message.mutable_exec());
   }
+
+  void operator()(const Effect& effect) { encode_call(to_call(effect), *message.mutable_exec()); }
 
   void operator()(const ExecQuery& query) {
     wire::ExecQuery& encoded = *message.mutable_exec_query();
     encoded.set_query_id(query.query_id);
     encoded.set_risk(static_cast<std::uint32_t>(query.risk));
-    encoded.mutable_call()->set_path(query.call.path);
-    encoded.mutable_call()->mutable_arguments()->Assign(query.call.arguments.begin(),
-                                                        query.call.arguments.end());
+    encode_call(query.call, *encoded.mutable_call());
   }
 
   void operator()(const ServiceStop& stop) {
@@ -174,17 +180,19 @@ Result<ServiceEvent> decode_ready(const wire::Ready& ready, int process_id,
     TOCSIN_ASSIGN_OR_RETURN(target, parse_endpoint(route.backend()));
     routes.push_back({source.address, target, route.is_udp() ? Protocol::Udp : Protocol::Tcp,
                       static_cast<std::uint16_t>(route.listener_port()), route.is_dual_stack(),
-                      route.is_public(), route.is_closed(), route.is_connected()});
+                      route.is_public(), route.is_closed(), route.is_connected(),
+                      route.uses_tls()});
   }
   return RunningService{build_id,
                         std::move(spec),
                         backend,
                         process_id,
                         build_flag,
-                        ready.accepts_filter_updates(),
                         std::move(routes),
                         {ready.unprotected_ports().begin(), ready.unprotected_ports().end()},
-                        escape_bytes(ready.version())};
+                        escape_bytes(ready.version()),
+                        escape_bytes(ready.tls_error()),
+                        {ready.port_warnings().begin(), ready.port_warnings().end()}};
 }
 
 Result<ServiceEvent> decode_crash(const wire::Crash& message, ServiceCrash crash) {
@@ -215,9 +223,6 @@ Result<> send_agent_request(int socket, const AgentRequest& request) {
   message.set_version(kProtocolVersion);
   if (const auto* settings = std::get_if<SupervisorSettings>(&request)) {
     encode_settings(*settings, *message.mutable_settings());
-    // The supervisor runs in the service's unit, which may deny it AF_NETLINK.
-    if (const FileDescriptor diagnostics = open_diagnostics_socket(); diagnostics.is_valid())
-      return send_descriptor_message(socket, message.SerializeAsString(), {diagnostics.get()});
   } else if (const auto* refusal = std::get_if<SupervisorRefusal>(&request)) {
     message.set_refusal(refusal->reason);
   } else if (const auto* update = std::get_if<FilterUpdate>(&request)) {
@@ -227,6 +232,8 @@ Result<> send_agent_request(int socket, const AgentRequest& request) {
   } else if (const auto* decision = std::get_if<ExecDecision>(&request)) {
     message.mutable_exec_decision()->set_query_id(decision->query_id);
     message.mutable_exec_decision()->set_verdict(static_cast<std::uint32_t>(decision->verdict));
+  } else if (std::holds_alternative<Heartbeat>(request)) {
+    message.set_heartbeat(true);
   } else {
     message.set_restart(std::get<RestartRequest>(request).is_forced);
   }
@@ -236,12 +243,9 @@ Result<> send_agent_request(int socket, const AgentRequest& request) {
 Result<AgentRequest> receive_agent_request(int socket) {
   TOCSIN_ASSIGN_OR_RETURN(received, receive_descriptor_message(socket));
   TOCSIN_ASSIGN_OR_RETURN(message, parse_message<wire::AgentMessage>(received.payload));
-  if (message.has_settings()) {
-    if (!received.descriptors.empty())
-      set_fallback_diagnostics_socket(std::move(received.descriptors.front()));
-    return decode_settings(message.settings());
-  }
+  if (message.has_settings()) return decode_settings(message.settings());
   if (message.has_refusal()) return SupervisorRefusal{message.refusal()};
+  if (message.has_heartbeat()) return Heartbeat{};
   if (message.has_restart()) return RestartRequest{message.restart()};
   if (message.has_filter_update()) {
     TOCSIN_ASSIGN_OR_RETURN(filters,
@@ -251,7 +255,7 @@ Result<AgentRequest> receive_agent_request(int socket) {
   }
   if (const wire::ExecDecision& decision = message.exec_decision();
       message.has_exec_decision() &&
-      decision.verdict() <= static_cast<std::uint32_t>(ExecVerdict::AllowVariants)) {
+      decision.verdict() <= static_cast<std::uint32_t>(ExecVerdict::Pending)) {
     return ExecDecision{decision.query_id(), static_cast<ExecVerdict>(decision.verdict())};
   }
   return make_error("the agent's message has no known body");
@@ -285,16 +289,14 @@ Result<ServiceEvent> decode_service_event(DescriptorMessage received) {
                               message.process_id()};
   }
   if (const wire::ExecQuery& query = message.exec_query();
-      message.has_exec_query() && query.risk() <= static_cast<std::uint32_t>(CallRisk::High)) {
-    const auto& arguments = query.call().arguments();
-    return ExecQuery{query.query_id(),
-                     {query.call().path(), {arguments.begin(), arguments.end()}},
+      message.has_exec_query() && query.risk() <= static_cast<std::uint32_t>(CallRisk::Suspect)) {
+    return ExecQuery{query.query_id(), decode_call(query.call()),
                      static_cast<CallRisk>(query.risk())};
   }
   if (!message.has_exec()) return make_error("the supervisor's message has no known body");
-  const auto& arguments = message.exec().arguments();
-  return ServiceExec{
-      time, message.process_id(), {message.exec().path(), {arguments.begin(), arguments.end()}}};
+  const ExecCall call = decode_call(message.exec());
+  if (is_effect_type(call.type)) return to_effect(call);
+  return ServiceExec{time, message.process_id(), {call.path, call.arguments}};
 }
 
 }  // namespace tocsin

@@ -24,8 +24,10 @@ struct FilterUpdate {
   ExecutionFilterSet filters;
   bool keeps_other_filters = false;  // Those of the bugs that `filters` lacks.
 };
-using AgentRequest =
-    std::variant<SupervisorSettings, SupervisorRefusal, RestartRequest, FilterUpdate, ExecDecision>;
+// Has no effect, except that its sender sees whether the receiver reads.
+struct Heartbeat {};
+using AgentRequest = std::variant<SupervisorSettings, SupervisorRefusal, RestartRequest,
+                                  FilterUpdate, ExecDecision, Heartbeat>;
 
 struct ServiceStop {
   std::string reason;
@@ -37,7 +39,7 @@ struct FilterReport {
   std::map<BugId, std::string> failures;
 };
 using ServiceEvent = std::variant<RunningService, ServiceCrash, ServiceExec, ServiceStop,
-                                  FilterReport, ExecutionFilterHit, ExecQuery>;
+                                  FilterReport, ExecutionFilterHit, ExecQuery, Effect>;
 
 [[nodiscard]] inline bool is_state_event(const ServiceEvent& event) {
   return std::holds_alternative<RunningService>(event) ||

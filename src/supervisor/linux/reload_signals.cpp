@@ -45,12 +45,6 @@ bool ReloadDelay::defer_later_signal(int task_id, int signal_number) {
          defer_signal(process_id_, signal_number);
 }
 
-bool ReloadDelay::defer_termination(int process_id, const std::set<int>& earlier_signals) {
-  if (!defer_signal(process_id, SIGTERM)) return false;
-  resent_signals_.insert(earlier_signals.begin(), earlier_signals.end());
-  return true;
-}
-
 bool ReloadDelay::take_resent_signal(int task_id, int signal_number) {
   return resent_signals_.contains(signal_number) && is_thread_of_process(task_id, process_id_) &&
          resent_signals_.erase(signal_number) != 0;

@@ -26,12 +26,9 @@ class ReloadDelay {
   // send_due_signal.
   [[nodiscard]] bool defer_signal(int process_id, int signal_number);
   [[nodiscard]] bool defer_later_signal(int task_id, int signal_number);
-  // Like defer_signal for SIGTERM. The next delivery of each of earlier_signals counts as resent.
-  [[nodiscard]] bool defer_termination(int process_id, const std::set<int>& earlier_signals);
   // Call it at each delivery. True if send_due_signal has sent that signal.
   [[nodiscard]] bool take_resent_signal(int task_id, int signal_number);
   void send_due_signal();
-  [[nodiscard]] const std::set<int>& get_resent_signals() const { return resent_signals_; }
   [[nodiscard]] Duration get_poll_timeout() const;
 
  private:

@@ -1,7 +1,6 @@
 #include "supervisor/linux/service_launcher.h"
 
 #include <linux/seccomp.h>
-#include <netinet/in.h>
 #include <sched.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
@@ -16,11 +15,9 @@
 #include "platform/linux/confinement/namespaces.h"
 #include "platform/linux/process/ptrace.h"
 #include "platform/local_socket.h"
-#include "supervisor/linux/notification_address.h"
+#include "sandbox/linux/confinement/syscall_effects.h"
 #include "supervisor/linux/self_connection.h"
-#include "supervisor/linux/service_manager.h"
-#include "supervisor/linux/signal_relay.h"
-#include "supervisor/linux/stored_listeners.h"
+#include "supervisor/linux/signal_mask.h"
 
 namespace tocsin {
 namespace {
@@ -44,33 +41,17 @@ Result<> run_init_process(const LiveIsolation& isolation, int socket) {
   }
 }
 
-enum class Detachment : std::uint8_t { None, ProcessGroup, Session };
-
-// kill(0, ...) must not reach the supervisor, which it would even across PID namespaces. A service
-// manager starts each service as a session leader.
-Detachment choose_detachment() {
-  if (getsid(0) == get_initial_process_id() && is_syscall_allowed(SYS_setsid))
-    return Detachment::Session;
-  return is_syscall_allowed(SYS_setpgid) ? Detachment::ProcessGroup : Detachment::None;
-}
-
 // Returns only on failure.
-Result<> run_child(const ServiceLaunch& launch, const SeccompProgram& policy, int socket,
-                   int supervisor_id, Detachment detachment) {
+Result<> run_child(const ServiceLaunch& launch, const SeccompProgram& policy, int socket) {
   // The parent writes once this process is traced; end of stream means that the parent has died.
   TOCSIN_RETURN_IF_ERROR(receive_exactly(socket, 1));
-  if (detachment == Detachment::Session) setsid();
-  if (detachment == Detachment::ProcessGroup ||
-      (detachment == Detachment::None && launch.isolation))
-    detach_from_terminal();
+  // kill(0, ...) must not reach the supervisor, which it would even across PID namespaces.
+  detach_from_terminal();
   if (launch.isolation) TOCSIN_RETURN_IF_ERROR(run_init_process(*launch.isolation, socket));
   TOCSIN_RETURN_IF_ERROR(enter_directory(launch.working_directory));
   TOCSIN_RETURN_IF_ERROR(policy.install());
-  ProgramInvocation invocation = launch.invocation;
-  TOCSIN_RETURN_IF_ERROR(restore_stored_listeners(launch.service_port, invocation.environment));
-  invocation.environment = readdress_variables(std::move(invocation.environment), supervisor_id);
   restore_inherited_signals();
-  return tl::make_unexpected(exec_program(invocation));
+  return tl::make_unexpected(exec_program(launch.invocation));
 }
 
 // Without this call the supervisor could neither confine the service's bind nor see it listen.
@@ -81,29 +62,14 @@ Result<> check_descriptor_access(int process_id, int descriptor) {
 
 }  // namespace
 
-Result<SeccompProgram> compile_live_policy(bool translates_port, bool translates_packet_info,
-                                           bool translates_notifications, bool serves_tftp) {
+Result<SeccompProgram> compile_live_policy(bool translates_port) {
   using Condition = ArgumentCondition::Kind;
   SeccompPolicy policy(kAllowSyscall);
   policy.add_rules(kTraceSyscall, {SYS_execve, SYS_execveat, SYS_bind, SYS_listen});
-  if (translates_port || serves_tftp) policy.add_rule(kTraceSyscall, SYS_getsockname);
-  if (translates_port) add_self_connection_rules(policy);
-  if (translates_notifications) add_notification_rules(policy);
-  if (serves_tftp) {
-    for (const unsigned family : {AF_INET, AF_INET6}) {
-      policy.add_rule(
-          kTraceSyscall, SYS_socket,
-          {{0, Condition::MaskedEqual, family}, {1, Condition::AllBitsSet, SOCK_DGRAM}});
-    }
-  }
-  if (translates_packet_info) {
-    policy.add_rules(kTraceSyscall, {SYS_recvmsg, SYS_recvmmsg, SYS_sendmsg, SYS_sendmmsg});
-    for (const auto& [level, option] : {std::pair<unsigned, unsigned>(IPPROTO_IP, IP_PKTOPTIONS),
-                                        {IPPROTO_IPV6, IPV6_2292PKTOPTIONS}}) {
-      policy.add_rule(kTraceSyscall, SYS_getsockopt,
-                      {{1, Condition::MaskedEqual, level}, {2, Condition::MaskedEqual, option}});
-    }
-  }
+  if (translates_port) policy.add_rule(kTraceSyscall, SYS_getsockname);
+  // These two also serve the effect monitor.
+  add_self_connection_rules(policy);
+  trace_write_calls(policy);
   for (const unsigned option : {SO_ATTACH_REUSEPORT_CBPF, SO_ATTACH_REUSEPORT_EBPF}) {
     policy.add_rule(kTraceSyscall, SYS_setsockopt,
                     {{1, Condition::MaskedEqual, SOL_SOCKET}, {2, Condition::MaskedEqual, option}});
@@ -133,15 +99,12 @@ Result<SeccompProgram> compile_live_policy(bool translates_port, bool translates
 
 Result<LaunchedService> launch_service(const ServiceLaunch& launch, const SeccompProgram& policy) {
   TOCSIN_ASSIGN_OR_RETURN(sockets, create_socket_pair());
-  const int supervisor_id = get_initial_process_id();
-  static const Detachment detachment = choose_detachment();
   set_dumpable(true);  // The child inherits this, and could not be seized without it.
   const Result<int> child_id =
       fork_into_namespaces(launch.isolation ? NamespaceSet::UserMountPid : NamespaceSet::None);
   if (child_id == 0) {
     sockets.first.reset();
-    const Result<> result =
-        run_child(launch, policy, sockets.second.get(), supervisor_id, detachment);
+    const Result<> result = run_child(launch, policy, sockets.second.get());
     std::ignore = send_all(sockets.second.get(), result.error().message);
     std::_Exit(kLaunchFailureStatus);
   }

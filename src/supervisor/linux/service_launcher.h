@@ -11,19 +11,12 @@ namespace tocsin {
 
 // Allows everything, stops at the few syscalls that the monitors need, and keeps every descendant
 // traced. Other syscalls take the kernel's constant-time path for always-allowed numbers.
-[[nodiscard]] Result<SeccompProgram> compile_live_policy(bool translates_port = false,
-                                                         bool translates_packet_info = false,
-                                                         bool translates_notifications = false,
-                                                         bool serves_tftp = false);
+[[nodiscard]] Result<SeccompProgram> compile_live_policy(bool translates_port = false);
 
 struct ServiceLaunch {
   ProgramInvocation invocation;
   std::string working_directory;
   std::optional<LiveIsolation> isolation;
-  bool translates_port = false;
-  bool translates_packet_info = false;
-  bool serves_tftp = false;  // Set only with translates_packet_info.
-  std::uint16_t service_port = 0;
 
   bool operator==(const ServiceLaunch&) const = default;
 };

@@ -8,14 +8,11 @@
 
 #include "platform/clock.h"
 #include "platform/files.h"
-#include "platform/linux/io/open_file.h"
 #include "platform/linux/network/service_socket.h"
 #include "platform/linux/process/process_control.h"
 #include "platform/linux/process/procfs.h"
 #include "supervisor/linux/input_wait.h"
 #include "supervisor/linux/orphaned_connections.h"
-#include "supervisor/linux/service_manager.h"
-#include "supervisor/linux/stop_command.h"
 
 namespace tocsin {
 namespace {
@@ -41,12 +38,10 @@ bool ignores_signal(int task_id, int signal_number) {
 }  // namespace
 
 void ServiceProcesses::observe_exec(int process_id) {
-  // The launcher may have listened on a restored listener, under the supervisor's name.
-  if (launch_session_id_ == 0 && process_id == server_id_) record_server_identity();
   if (launch_session_id_ == 0) launch_session_id_ = getsid(process_id);
   executed_ids_.insert(process_id);
   if (has_listened_ && inspect_sockets(process_id).has_connection)
-    connection_heir_ids_.insert(process_id);
+    inheriting_process_ids_.insert(process_id);
   const std::string executable =
       is_main_or_server(process_id) ? read_task_link(process_id, "exe") : "";
   if (process_id == main_id_) main_executable_ = executable;
@@ -55,10 +50,10 @@ void ServiceProcesses::observe_exec(int process_id) {
 
 void ServiceProcesses::observe_socket(int process_id, int socket, bool is_listen_call) {
   if (is_listen_call == (get_socket_protocol(socket) == Protocol::Tcp) &&
-      port_.is_private_socket(socket) && !port_.is_first_listener_socket(socket)) {
+      ports_.is_private_socket(socket) && !ports_.is_first_port_socket(socket)) {
     extra_watch_.add_socket(socket);
   }
-  if (is_listen_call != (protocol_ == Protocol::Tcp) || !port_.is_first_listener_socket(socket))
+  if (is_listen_call != (protocol_ == Protocol::Tcp) || !ports_.is_first_port_socket(socket))
     return;
   // Workers may open further sockets on the port.
   if (server_id_ == 0 || !watch_.is_listening()) {
@@ -69,40 +64,23 @@ void ServiceProcesses::observe_socket(int process_id, int socket, bool is_listen
   watch_.add_socket(socket);
   const bool is_first = !std::exchange(has_listened_, true);
   if (is_first) outage_time_.reset();
-  if (has_daemonised_ && !is_terminating_ && !is_ending_by_crash_ && (is_first || main_id_ == 0)) {
+  if (has_daemonised_ && phase_ == Phase::Running && (is_first || main_id_ == 0)) {
     main_id_ = find_root_ancestor(server_id_);
     main_end_.reset();
   }
   next_check_time_ = get_current_time() + (outage_time_ ? 10ms : kCheckInterval);
 }
 
-void ServiceProcesses::replace_unnoticed_main_process(const ProcessEnd& end) {
-  const TaskEvent& event = end.event;
-  // systemd does not notice the end of a main process that has a parent, which may start it again.
-  if (event.task_id == main_id_ && !is_terminating_ && task_ids_.contains(pid_file_root_id_) &&
-      read_stop_command_state() != StopCommandState::Running) {
-    main_id_ = std::exchange(pid_file_root_id_, 0);
-    main_executable_ = read_task_link(main_id_, "exe");
-  }
-  // Nor does a unit without a main process end before its last process does.
-  if (event.task_id == main_id_ && lasts_until_last_process_ && has_daemonised_ &&
-      !is_terminating_ && !end.has_crashed && !has_server_crashed_) {
-    if (const std::vector<int> roots = list_root_processes(); !roots.empty())
-      appoint_main_process(roots.front());
-  }
-}
-
 std::optional<ProcessEnd> ServiceProcesses::observe_termination(const TaskEvent& event,
                                                                 bool has_faulted) {
   const ProcessEnd end{event, has_faulted && get_exit_status(event) != 0};
-  replace_unnoticed_main_process(end);
   const bool is_main = event.task_id == main_id_;
   const bool is_server = event.task_id == server_id_;
   if (is_main) main_id_ = 0;
   if (is_main) main_end_ = end;
   if (task_ids_.empty()) return main_end_.value_or(end);
   executed_ids_.erase(event.task_id);
-  connection_heir_ids_.erase(event.task_id);
+  inheriting_process_ids_.erase(event.task_id);
   ignoring_ids_.erase(event.task_id);
   receiver_ids_.erase(event.task_id);
   if (overdue_ids_.erase(event.task_id) != 0 && is_server) {
@@ -110,14 +88,14 @@ std::optional<ProcessEnd> ServiceProcesses::observe_termination(const TaskEvent&
   }
   if (is_server) {
     has_server_crashed_ = end.has_crashed;
-    server_id_ = get_exit_status(event) == 0 && !is_terminating_ ? find_successor() : 0;
+    server_id_ = get_exit_status(event) == 0 && !is_terminating() ? find_successor() : 0;
     if (server_id_ == 0 && !is_main && get_exit_status(event) == 0 &&
         passed_check_count_ < kMinServerCheckCount && !watch_.is_listening()) {
       has_listened_ = false;
       outage_time_ = get_current_time();
     }
   }
-  if (is_terminating_) {
+  if (is_terminating()) {
     if (terminated_ids_.erase(event.task_id) != 0 || is_main) terminate_root_processes();
   } else if (is_main) {
     if (has_server_crashed_ && (is_server || !watch_.is_listening())) {
@@ -135,7 +113,7 @@ bool ServiceProcesses::discard_port_probe() {
   const auto has_client = [this](int task_id) {
     return is_process(task_id) && inspect_sockets(task_id).has_connection;
   };
-  if (server_id_ == 0 || is_terminating_ || passed_check_count_ >= kMinServerCheckCount ||
+  if (server_id_ == 0 || is_terminating() || passed_check_count_ >= kMinServerCheckCount ||
       watch_.has_open_socket() || has_other_listener() ||
       std::ranges::any_of(task_ids_, has_client))
     return false;
@@ -147,11 +125,11 @@ bool ServiceProcesses::discard_port_probe() {
 }
 
 void ServiceProcesses::handle_crash() {
-  is_ending_by_crash_ = true;
+  phase_ = Phase::Crashed;
   termination_time_ = get_current_time();
   outage_time_ = termination_time_;
   std::ranges::copy_if(task_ids_, std::inserter(ignoring_ids_, ignoring_ids_.end()),
-                       [](int id) { return ignores_signal(id, get_unit_kill_signal()); });
+                       [](int id) { return ignores_signal(id, SIGTERM); });
 }
 
 // A process's new children inherit the disposition. One that was signalled may have changed it.
@@ -163,9 +141,9 @@ bool ServiceProcesses::ignores_termination(int task_id) const {
   return ignoring_ids_.contains(task_id);
 }
 
-void ServiceProcesses::check_survivors() {
-  if (!is_terminating_ || is_released_) return;
-  stall_detector_.sample_tasks(task_ids_, port_,
+void ServiceProcesses::check_remaining_processes() {
+  if (!is_terminating()) return;
+  stall_detector_.sample_tasks(task_ids_, ports_,
                                std::bind_front(&ServiceProcesses::ignores_termination, this));
   // One silent client must not delay the restart. Its worker can still save afterwards.
   if (stall_detector_.is_idle()) reset_private_sockets();
@@ -176,7 +154,7 @@ void ServiceProcesses::reset_private_sockets() {
     if (!is_process(task_id)) continue;
     for (const int descriptor : list_task_descriptors(task_id)) {
       const FileDescriptor socket = duplicate_task_descriptor(task_id, task_id, descriptor);
-      if (port_.is_private_socket(socket.get())) reset_tcp_connection(socket.get());
+      if (ports_.is_private_socket(socket.get())) reset_tcp_connection(socket.get());
     }
   }
 }
@@ -189,14 +167,6 @@ void ServiceProcesses::record_server_identity() {
 
 void ServiceProcesses::handle_main_end(const ProcessEnd& end, bool was_server) {
   const bool is_clean = get_exit_status(end.event) == 0;
-  if (const int named_id = find_named_process();
-      !is_clean && !end.has_crashed && task_ids_.contains(named_id)) {
-    main_id_ = named_id;
-    if (server_id_ == 0 && watch_.is_listening()) server_id_ = main_id_;
-    main_executable_ = read_task_link(main_id_, "exe");
-    main_end_.reset();
-    return;
-  }
   // A launcher can give up waiting for a daemon that is healthy but slow to start.
   const bool has_left_daemon = end.event.kind == TaskEventKind::Exited && !was_server &&
                                server_id_ != 0 && getsid(server_id_) != launch_session_id_;
@@ -214,46 +184,6 @@ void ServiceProcesses::handle_main_end(const ProcessEnd& end, bool was_server) {
   main_end_.reset();
 }
 
-int ServiceProcesses::read_pid_file() const {
-  if (pid_file_path_.empty() || !has_daemonised_ || !has_listened_) return 0;
-  const Result<Bytes> text =
-      open_regular_file(pid_file_path_).and_then([](const FileDescriptor& file) {
-        return read_open_file(file.get(), 0, /*max_bytes=*/32);
-      });
-  return std::atoi(text.value_or("").c_str());
-}
-
-int ServiceProcesses::find_named_process() const {
-  return task_ids_.contains(announced_id_) ? announced_id_ : read_pid_file();
-}
-
-void ServiceProcesses::apply_pid_file() {
-  if (pid_file_root_id_ == 0) appoint_main_process(read_pid_file());
-}
-
-// A reload command may signal $MAINPID once to start a successor, and again to end the old process.
-// So only a stop passes to the successor of a main process that still runs and is no wrapper.
-void ServiceProcesses::update_main_process(const ReceivedSignal& signal) {
-  apply_pid_file();
-  const int process_id = find_named_process();
-  if (signal.is_broadcast || process_id == 0 || process_id == main_id_) return;
-  const bool replaces_wrapper = process_id == announced_id_ && find_server_branch(main_id_) != 0 &&
-                                (process_id == server_id_ || find_server_branch(process_id) != 0);
-  const bool is_stop =
-      signal.is_from_manager
-          ? signal.number == SIGTERM || signal.number == SIGINT || signal.number == SIGQUIT
-          : read_stop_command_state() == StopCommandState::Running;
-  if (replaces_wrapper || is_stop) appoint_main_process(process_id);
-}
-
-void ServiceProcesses::appoint_main_process(int process_id) {
-  if (main_end_ || is_terminating_) return;
-  if (!task_ids_.contains(process_id) || !is_process(process_id)) return;
-  main_id_ = process_id;
-  main_executable_ = read_task_link(main_id_, "exe");
-  pid_file_root_id_ = find_root_ancestor(main_id_);
-}
-
 bool ServiceProcesses::has_server_name(int process_id) const {
   return Path(read_task_link(process_id, "exe")).filename() ==
              Path(server_executable_).filename() ||
@@ -264,7 +194,7 @@ ServiceProcesses::HeldSockets ServiceProcesses::inspect_sockets(int process_id) 
   HeldSockets sockets;
   for (const int descriptor : list_task_descriptors(process_id)) {
     const FileDescriptor socket = duplicate_task_descriptor(process_id, process_id, descriptor);
-    if (!port_.is_private_socket(socket.get())) continue;
+    if (!ports_.is_private_socket(socket.get())) continue;
     if (is_listening_socket(socket.get()) || get_socket_protocol(socket.get()) == Protocol::Udp) {
       sockets.listener_descriptors.insert(descriptor);
     } else {
@@ -272,13 +202,6 @@ ServiceProcesses::HeldSockets ServiceProcesses::inspect_sockets(int process_id) 
     }
   }
   return sockets;
-}
-
-int ServiceProcesses::find_accepting_task() const {
-  const std::set<int> descriptors = inspect_sockets(server_id_).listener_descriptors;
-  const auto task = std::ranges::find_if(
-      task_ids_, [&](int task_id) { return is_waiting_for_input(task_id, descriptors); });
-  return task != task_ids_.end() ? *task : 0;
 }
 
 // A background job or a session's process can inherit the listener without ever accepting on it.
@@ -298,14 +221,14 @@ bool ServiceProcesses::can_succeed_server(int process_id) const {
            is_waiting_for_input(task_id, sockets.listener_descriptors);
   });
   if (uses_listener) return true;
-  if (sockets.has_connection) return !connection_heir_ids_.contains(process_id);
+  if (sockets.has_connection) return !inheriting_process_ids_.contains(process_id);
   return getsid(process_id) != server_session_id_;
 }
 
 // A server that was still starting when its launcher exited has kSuccessorTimeout to use the
 // listener.
-void ServiceProcesses::appoint_late_successor() {
-  if (!main_end_ || is_terminating_ || !has_daemonised_ || server_id_ != 0 ||
+void ServiceProcesses::select_late_successor() {
+  if (!main_end_ || is_terminating() || !has_daemonised_ || server_id_ != 0 ||
       get_exit_status(main_end_->event) != 0) {
     return;
   }
@@ -348,54 +271,24 @@ std::vector<int> ServiceProcesses::list_root_processes() const {
   return process_ids;
 }
 
-void ServiceProcesses::forward_signal(const ReceivedSignal& signal) const {
-  if (main_id_ != 0 && signal.value) {
-    sigqueue(main_id_, signal.number, *signal.value);
-  } else {
-    signal_process(main_id_, signal.number);
+void ServiceProcesses::request_termination(Duration stop_timeout) {
+  stall_detector_.set_timer_limit(stop_timeout);
+  if (phase_ == Phase::Running) {
+    phase_ = Phase::Terminating;
+    return terminate_root_processes();
   }
-}
-
-void ServiceProcesses::begin_termination(bool is_signalled) {
-  is_signalled_ |= is_signalled;
-  is_terminating_ = true;
-  is_termination_deferred_ = false;
-  if (main_id_ == 0) terminate_root_processes();
-}
-
-void ServiceProcesses::begin_deferred_termination() {
-  if (!std::exchange(is_terminating_, true)) is_termination_deferred_ = true;
-}
-
-void ServiceProcesses::release_processes() {
-  is_released_ = true;
-  overdue_ids_.clear();
-  begin_termination(/*is_signalled=*/true);
-}
-
-bool ServiceProcesses::is_termination_ignored() const {
-  return std::ranges::all_of(task_ids_, [](int id) { return ignores_signal(id, SIGTERM); });
-}
-
-void ServiceProcesses::request_termination() {
-  if (std::exchange(is_terminating_, true)) return;
-  is_termination_requested_ = true;
-  if (main_end_) stop_signal_ = get_unit_kill_signal();
-  if (!is_ending_by_crash_ && stop_signal_ == SIGTERM) return terminate_root_processes();
+  if (phase_ != Phase::Crashed) return;
+  phase_ = Phase::TerminatingAfterCrash;
   // As systemd does after a crash, and without the delay of one generation after another.
   for (const int task_id : task_ids_) {
     if (is_process(task_id)) terminate_process(task_id);
   }
 }
 
-void ServiceProcesses::postpone_termination(Duration delay) {
-  termination_time_ = get_current_time() + delay;
-}
-
 bool ServiceProcesses::terminate_unsignalled_server() {
   if (std::exchange(has_checked_unsignalled_server_, true)) return false;
-  if (server_id_ == 0 || server_id_ == main_id_ || is_signalled_ ||
-      receiver_ids_.contains(server_id_) || terminated_ids_.contains(server_id_)) {
+  if (server_id_ == 0 || server_id_ == main_id_ || receiver_ids_.contains(server_id_) ||
+      terminated_ids_.contains(server_id_)) {
     return false;
   }
   // The wrappers' other commands have had no signal either. One in a pipeline ends with its input.
@@ -412,13 +305,12 @@ bool ServiceProcesses::terminate_unsignalled_server() {
 }
 
 void ServiceProcesses::terminate_root_processes() {
-  if (is_signalled_ || is_termination_deferred_) return;
   for (const int process_id : list_root_processes()) terminate_process(process_id);
 }
 
 void ServiceProcesses::terminate_process(int process_id) {
   if (!terminated_ids_.insert(process_id).second) return;
-  signal_process(process_id, stop_signal_);
+  signal_process(process_id, SIGTERM);
   signal_process(process_id, SIGCONT);
 }
 
@@ -432,9 +324,7 @@ int ServiceProcesses::find_server_branch(int process_id) const {
 }
 
 void ServiceProcesses::follow_wrapper(int task_id) {
-  if (!is_terminating_ || is_signalled_ || find_server_branch(task_id) == 0) return;
-  // In a unit's own stop, the wrapper may be withholding the signal on purpose.
-  if (is_unit_main_process() && !is_termination_requested_) return;
+  if (!is_terminating() || find_server_branch(task_id) == 0) return;
   followed_wrapper_id_ = task_id;
 }
 
@@ -465,16 +355,15 @@ bool ServiceProcesses::is_repeated_termination(int process_id, bool is_from_supe
 }
 
 bool ServiceProcesses::needs_termination() const {
-  return main_end_ && !is_terminating_ && get_current_time() >= termination_time_;
+  return main_end_ && !is_terminating() && get_current_time() >= termination_time_;
 }
 
 // A reload may close the listener for a moment, so one failed check does not count.
 void ServiceProcesses::check_listener() {
   if (!has_listened_ || get_current_time() < next_check_time_) return;
   next_check_time_ = get_current_time() + kCheckInterval;
-  if (is_ending_by_crash_) return check_survivors();
-  appoint_late_successor();
-  apply_pid_file();
+  if (is_ending_by_crash()) return check_remaining_processes();
+  select_late_successor();
   failed_check_count_ = watch_.is_listening() ? 0 : std::min(failed_check_count_ + 1, 2);
   if (failed_check_count_ == 0) {
     outage_time_.reset();
@@ -486,7 +375,7 @@ void ServiceProcesses::check_listener() {
 
 Duration ServiceProcesses::get_poll_timeout() const {
   TimePoint time = has_listened_ ? next_check_time_ : TimePoint::max();
-  if (main_end_ && !is_terminating_) time = std::min(time, termination_time_);
+  if (main_end_ && !is_terminating()) time = std::min(time, termination_time_);
   return time == TimePoint::max() ? Duration::max() : time - get_current_time();
 }
 

@@ -5,8 +5,7 @@
 #include <string>
 
 #include "platform/linux/network/listener_watch.h"
-#include "sandbox/linux/spec/private_port.h"
-#include "supervisor/linux/signal_relay.h"
+#include "supervisor/linux/live_ports.h"
 #include "supervisor/linux/stall_detector.h"
 
 namespace tocsin {
@@ -18,30 +17,17 @@ struct ProcessEnd {
 
 // Tracks two processes of one run, which are often the same, and decides when the run ends.
 // - The *server* listens on the private port.
-// - The *main process* gets the forwarded signals, and its end is the service's. It starts as the
+// - The *main process* stands for the service, which ends with it. It starts as the
 //   command's process, and passes to the server's topmost ancestor if it daemonises.
 // Invariant: the run ends with processes left only if the server has crashed and they have
 // stalled. They get SIGTERM at most once, and the caller decides how long to wait.
 class ServiceProcesses {
  public:
   // Both must outlive this object.
-  ServiceProcesses(const std::set<int>& task_ids, PrivatePort& port, Protocol protocol)
-      : task_ids_(task_ids), port_(port), protocol_(protocol) {}
+  ServiceProcesses(const std::set<int>& task_ids, const LivePorts& ports, Protocol protocol)
+      : task_ids_(task_ids), ports_(ports), protocol_(protocol) {}
 
   void set_main_process(int process_id) { main_id_ = process_id; }
-  // That process, from MAINPID=, replaces a main process that fails without a crash.
-  void set_announced_process(int process_id) { announced_id_ = process_id; }
-  // After a crash, a sleeping process is waited for even if it ignores SIGTERM, as by systemd.
-  void enable_timer_waits() { stall_detector_.enable_timer_waits(); }
-  // Otherwise only a sleep that is shorter than `limit` is.
-  void set_timer_limit(Duration limit) { stall_detector_.set_timer_limit(limit); }
-  // The process that this file names becomes the main one, once the command has daemonised.
-  void set_pid_file(std::string path) { pid_file_path_ = std::move(path); }
-  // Once the command has daemonised, any process succeeds a main process that has not crashed.
-  void keep_run_until_last_process() { lasts_until_last_process_ = true; }
-  // Call it before forward_signal, so that the signal reaches the process that systemd would take
-  // for the main one, by PIDFile= or MAINPID=.
-  void update_main_process(const ReceivedSignal& signal);
   void observe_exec(int process_id);
   // Call after a bind, and before a listen.
   void observe_socket(int process_id, int socket, bool is_listen_call);
@@ -53,20 +39,10 @@ class ServiceProcesses {
   // Updates get_outage_time if kCheckInterval has passed.
   void check_listener();
 
-  void forward_signal(const ReceivedSignal& signal) const;
-  // From now on no process replaces the main one. Once that has ended, each process without a
-  // parent in the service gets SIGTERM, because a wrapper script does not pass it on. If
-  // is_signalled, all processes have had a stop signal, and get none.
-  void begin_termination(bool is_signalled);
-  // Like begin_termination, but no process gets SIGTERM before a call of that.
-  void begin_deferred_termination();
-  // No process is signalled or given up any more; the run lasts until all have ended.
-  void release_processes();
-  void reset_private_sockets();
-  // Like begin_termination, and sends the first SIGTERM now.
-  void request_termination();
-  // Makes needs_termination false until `delay` has passed.
-  void postpone_termination(Duration delay);
+  // From now on no process replaces the main one, and each process without a parent in the service
+  // gets SIGTERM, because a wrapper script does not pass it on. After a crash, a sleep that is
+  // shorter than stop_timeout is no stall.
+  void request_termination(Duration stop_timeout);
   // Sends SIGTERM to a server to which its wrapper has passed none on, and to its siblings. Returns
   // false if there is none, and after the first call: a wrapper could start its server again
   // without end.
@@ -86,52 +62,45 @@ class ServiceProcesses {
     return process_id != 0 && (process_id == main_id_ || process_id == server_id_);
   }
   [[nodiscard]] bool is_root_process(int task_id) const;
-  [[nodiscard]] bool is_terminating() const { return is_terminating_; }
+  [[nodiscard]] bool is_terminating() const {
+    return phase_ == Phase::Terminating || phase_ == Phase::TerminatingAfterCrash;
+  }
   // A start script's test of the port does not count once it has exited.
   [[nodiscard]] bool has_listened() const { return has_listened_; }
   // True from a crash that ends the run until the remaining processes have ended.
-  [[nodiscard]] bool is_ending_by_crash() const { return is_ending_by_crash_; }
-  [[nodiscard]] bool have_survivors_stalled() const {
-    return !is_released_ && stall_detector_.is_stalled();
+  [[nodiscard]] bool is_ending_by_crash() const {
+    return phase_ == Phase::Crashed || phase_ == Phase::TerminatingAfterCrash;
   }
-  [[nodiscard]] bool is_termination_deferred() const { return is_termination_deferred_; }
-  // True if every process ignores SIGTERM.
-  [[nodiscard]] bool is_termination_ignored() const;
-  [[nodiscard]] bool has_server_crashed() const { return has_server_crashed_; }
-  [[nodiscard]] bool has_listener() const { return watch_.is_listening() || has_other_listener(); }
+  [[nodiscard]] bool are_remaining_processes_stalled() const {
+    return stall_detector_.is_stalled();
+  }
   // True if the server runs, and a listener other than the first is open.
   [[nodiscard]] bool has_other_listener() const {
-    return server_id_ != 0 && !is_ending_by_crash_ && extra_watch_.is_listening();
+    return server_id_ != 0 && !is_ending_by_crash() && extra_watch_.is_listening();
   }
-  [[nodiscard]] bool has_daemonised() const { return has_daemonised_; }
   [[nodiscard]] const std::optional<ProcessEnd>& get_main_end() const { return main_end_; }
   // True if the main process has ended without a successor, and the others must be stopped.
   [[nodiscard]] bool needs_termination() const;
   // The time since which the service, having listened, does not.
   [[nodiscard]] std::optional<TimePoint> get_outage_time() const { return outage_time_; }
   [[nodiscard]] Duration get_poll_timeout() const;
-  // A task that waits for input on a listener of the server, or 0.
-  [[nodiscard]] int find_accepting_task() const;
 
  private:
+  enum class Phase : std::uint8_t { Running, Crashed, Terminating, TerminatingAfterCrash };
+
   struct HeldSockets {
     std::set<int> listener_descriptors;
     bool has_connection = false;
   };
 
   [[nodiscard]] HeldSockets inspect_sockets(int process_id) const;
-  [[nodiscard]] int read_pid_file() const;
-  // By MAINPID=, or else by the PID file.
-  [[nodiscard]] int find_named_process() const;
-  void apply_pid_file();
-  void appoint_main_process(int process_id);
-  void replace_unnoticed_main_process(const ProcessEnd& end);
   void record_server_identity();
   void handle_main_end(const ProcessEnd& end, bool was_server);
   void handle_crash();
-  void check_survivors();
+  void check_remaining_processes();
+  void reset_private_sockets();
   [[nodiscard]] bool ignores_termination(int task_id) const;
-  void appoint_late_successor();
+  void select_late_successor();
   [[nodiscard]] int find_successor() const;
   [[nodiscard]] bool has_server_name(int process_id) const;
   // The child of process_id that is the server or its ancestor, or 0.
@@ -143,40 +112,30 @@ class ServiceProcesses {
   void terminate_process(int process_id);
 
   const std::set<int>& task_ids_;
-  PrivatePort& port_;
+  const LivePorts& ports_;
   Protocol protocol_;
   ListenerWatch watch_;
   ListenerWatch extra_watch_;  // The listeners after the first.
-  std::string pid_file_path_;
-  int pid_file_root_id_ = 0;  // The topmost ancestor of the process of appoint_main_process.
 
+  Phase phase_ = Phase::Running;
   int main_id_ = 0;    // 0 if there is none.
   int server_id_ = 0;  // Likewise.
-  int announced_id_ = 0;
   std::string main_executable_;
   std::string server_executable_;  // Empty until the service listens.
   std::string server_name_;        // From /proc/PID/comm, which does not resolve symlinks.
   int server_session_id_ = 0;
   int launch_session_id_ = 0;
-  std::set<int> executed_ids_;         // The processes that have called execve since their fork.
-  std::set<int> connection_heir_ids_;  // They held a client's connection at their execve.
+  std::set<int> executed_ids_;            // The processes that have called execve since their fork.
+  std::set<int> inheriting_process_ids_;  // They held a client's connection at their execve.
   bool has_listened_ = false;
   bool has_server_crashed_ = false;
   bool has_daemonised_ = false;
-  bool lasts_until_last_process_ = false;
 
   std::optional<ProcessEnd> main_end_;  // Only without a successor.
   TimePoint termination_time_;          // With main_end_.
-  bool is_terminating_ = false;
-  bool is_termination_deferred_ = false;
-  bool is_termination_requested_ = false;
-  bool is_released_ = false;
-  bool is_signalled_ = false;
   bool has_checked_unsignalled_server_ = false;
-  bool is_ending_by_crash_ = false;
   StallDetector stall_detector_;
   std::set<int> ignoring_ids_;  // The processes that ignored SIGTERM at the time of that crash.
-  int stop_signal_ = SIGTERM;   // The unit's own, if the main process has ended by itself.
   int followed_wrapper_id_ = 0;
   std::set<int> terminated_ids_;  // The supervisor has sent them SIGTERM.
   std::set<int> receiver_ids_;    // They have received SIGTERM from anyone.

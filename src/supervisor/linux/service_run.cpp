@@ -23,9 +23,8 @@ using namespace std::chrono_literals;
 
 // A service that listens is ready once it accepts input or is idle, or after this time.
 constexpr Duration kMaxReadyDelay = 1s;
-// A service that is not seen to wait on a restored listener counts as listening after this time.
-constexpr Duration kMaxRestoredListenDelay = 5s;
-constexpr Duration kRestoredListenerPollInterval = 10ms;
+constexpr Duration kFirstPortCheckDelay = 5ms;
+constexpr Duration kPortCheckInterval = 250ms;
 constexpr Duration kReloadObservationTime = 500ms;
 // One dlopen can map several libraries.
 constexpr Duration kBuildReportDelay = 20ms;
@@ -34,23 +33,18 @@ constexpr std::size_t kMaxSyscallStopCount = 100'000;
 constexpr int kMaxEventBatchCount = 256;
 constexpr std::uint16_t kFirstUnprivilegedPort = 1024;
 
-bool is_input_syscall(int task_id, const Registers& registers, PrivatePort& port) {
+bool is_input_syscall(int task_id, const Registers& registers, const LivePorts& ports) {
   constexpr std::array<std::uint64_t, 5> kNumbers = {SYS_accept, SYS_accept4, SYS_recvfrom,
                                                      SYS_recvmsg, SYS_recvmmsg};
   if (std::ranges::find(kNumbers, registers.orig_rax) == kNumbers.end()) return false;
   const FileDescriptor socket = duplicate_task_descriptor(
       task_id, read_status_number(task_id, "Tgid"), static_cast<int>(registers.rdi));
-  return port.is_private_socket(socket.get());
+  return ports.is_private_socket(socket.get());
 }
 
-bool is_message_syscall(const Registers& registers) {
-  constexpr std::array<std::uint64_t, 6> kNumbers = {SYS_recvfrom, SYS_recvmsg,  SYS_recvmmsg,
-                                                     SYS_sendmsg,  SYS_sendmmsg, SYS_getsockopt};
-  return std::ranges::count(kNumbers, registers.orig_rax) != 0;
-}
-
-bool is_peek(const Registers& registers) {
-  return ((registers.orig_rax == SYS_recvmsg ? registers.rdx : registers.r10) & MSG_PEEK) != 0;
+bool is_receive_syscall(const Registers& registers) {
+  return registers.orig_rax == SYS_recvfrom || registers.orig_rax == SYS_recvmsg ||
+         registers.orig_rax == SYS_recvmmsg;
 }
 
 bool is_fatal_signal(int task_id, int signal_number) {
@@ -63,25 +57,21 @@ bool is_fatal_signal(int task_id, int signal_number) {
 
 }  // namespace
 
-ServiceRun::ServiceRun(LaunchedService launched, bool is_isolated, PrivatePort port,
-                       BuildRecorder recorder, BuildHasher& hasher, BuildFlag& build_flag,
-                       EventSink report_event)
+ServiceRun::ServiceRun(LaunchedService launched, LivePorts ports, BuildRecorder recorder,
+                       BuildHasher& hasher, BuildFlag& build_flag,
+                       const SocketCounts& expected_counts, EventSink report_event)
     : error_socket_(std::move(launched.error_socket)),
-      init_process_id_(is_isolated ? launched.process_id : 0),
-      is_isolated_(is_isolated),
-      port_(std::move(port)),
-      processes_(task_ids_, port_, recorder.get_protocol()),
+      init_process_id_(launched.process_id),
+      ports_(std::move(ports)),
+      processes_(task_ids_, ports_, recorder.get_protocol()),
       recorder_(std::move(recorder)),
       hasher_(hasher),
       build_flag_(build_flag),
-      report_event_(std::move(report_event)) {
+      report_event_(std::move(report_event)),
+      expected_counts_(expected_counts) {
   filters_.set_fatal_hit_handler([this](int task_id) { handle_fatal_stop(task_id); });
-  if (is_isolated) {
-    early_events_.emplace();
-  } else {
-    task_ids_.insert(launched.process_id);
-    processes_.set_main_process(launched.process_id);
-  }
+  if (expected_counts_.port_count == 0 || !recorder_.is_complete())
+    expected_counts_.port_count = ports_.count_ports();
   startup_deadline_ = get_current_time() + recorder_.get_spec().settings.limits.startup_timeout;
 }
 
@@ -101,118 +91,119 @@ std::unique_ptr<IdleInitProcess> ServiceRun::release_init_process() {
       LaunchedService{init_process_id_, std::move(error_socket_)});
 }
 
-void ServiceRun::process_events(const std::function<void()>& before_main_end) {
+void ServiceRun::process_events() {
   has_pending_events_ = true;
   for (int count = 0; count < kMaxEventBatchCount && has_pending_events_ && !end_; ++count) {
     const auto event = poll_task_event(0);
     has_pending_events_ = event.has_value();
-    if (event && event->is_termination() && event->task_id == processes_.get_main_id())
-      before_main_end();
     if (event) handle_event(*event);
     if (const auto deferred = filters_.take_deferred_event()) handle_service_event(*deferred);
   }
   filters_.report_progress();
-  timeout_keeper_.expire_calls(task_ids_);
+  timeout_restorer_.expire_calls(task_ids_);
   reload_delay_.send_due_signal();
   processes_.check_listener();
-  if (!end_ && processes_.have_survivors_stalled()) abandon_processes();
+  if (!end_ && processes_.are_remaining_processes_stalled()) end_ = get_main_end();
   follow_server();
-  if (is_ready_ && !end_) report_listener_change();
-  if (routes_.take_due_check() && is_ready_ && !end_ && !build_report_time_ &&
-      !processes_.is_terminating() && routes_.list_routes() != reported_routes_) {
-    report_build();
-  }
-  if (restore_time_ && !end_) poll_restored_listeners();
-  if (startup_deadline_ && get_current_time() >= *startup_deadline_) {
-    startup_deadline_.reset();
-    report_event_(ServiceStop{"the service runs but " + port_.describe_missing_listener()});
-  }
+  if (is_ready() && !end_) report_listener_change();
+  check_ports();
+  if (startup_deadline_ && get_current_time() >= *startup_deadline_) handle_startup_timeout();
   if (end_ || !build_report_time_) return;
   if (get_current_time() >= *build_report_time_ ||
-      (!is_ready_ && has_expected_sockets() &&
+      (!is_ready() && has_expected_sockets() &&
        BlockedTaskScanner().scan_tasks({task_ids_.begin(), task_ids_.end()}, {}))) {
     report_build();
   }
 }
 
+// A port that the service no longer opens must not keep its other ports closed.
+void ServiceRun::handle_startup_timeout() {
+  startup_deadline_.reset();
+  if (ports_.has_first_port_listened()) return begin_settling();
+  expected_counts_.port_count = 1;
+  report_event_(ServiceStop{"the service runs but " + ports_.describe_missing_ports().front()});
+}
+
+// No event reports that a socket was closed.
+void ServiceRun::check_ports() {
+  if (get_current_time() < port_check_time_) return;
+  const bool can_change = !is_ready() || ports_.needs_routes() || !unguarded_ports_.empty();
+  port_check_time_ =
+      can_change || build_report_time_ ? get_current_time() + kPortCheckInterval : TimePoint::max();
+  if (is_ready() && !end_ && !build_report_time_ && !processes_.is_terminating() &&
+      (ports_.list_routes() != reported_routes_ || list_port_warnings() != reported_warnings_))
+    report_build();
+}
+
+std::vector<std::string> ServiceRun::list_port_warnings() const {
+  std::vector<std::string> warnings = ports_.describe_missing_ports();
+  std::ranges::move(unguarded_ports_.describe_ports(), std::back_inserter(warnings));
+  return warnings;
+}
+
 Duration ServiceRun::get_poll_timeout() const {
   if (has_pending_events_ || end_) return Duration::zero();
-  return std::min({get_report_timeout(), timeout_keeper_.get_poll_timeout(),
+  return std::min({get_report_timeout(), timeout_restorer_.get_poll_timeout(),
                    filters_.get_poll_timeout(), processes_.get_poll_timeout(),
-                   reload_delay_.get_poll_timeout(), routes_.get_poll_timeout()});
+                   reload_delay_.get_poll_timeout(), port_check_time_ - get_current_time()});
 }
 
 Duration ServiceRun::get_report_timeout() const {
-  if (restore_time_) return kRestoredListenerPollInterval;
   if (startup_deadline_) return *startup_deadline_ - get_current_time();
   if (!build_report_time_) return Duration::max();
-  if (is_ready_) return *build_report_time_ - get_current_time();
+  if (is_ready()) return *build_report_time_ - get_current_time();
   return get_scan_interval(get_current_time() - listen_time_);
 }
 
 void ServiceRun::apply_settings(const ReplicaSettings& settings) {
   recorder_.apply_settings(settings);
-  if (is_ready_) report_build();
+  if (is_ready()) report_build();
 }
 
 void ServiceRun::report_listener_change() {
-  const bool has_outage = processes_.get_outage_time().has_value();
-  const bool had_outage = std::exchange(is_outage_reported_, has_outage);
-  const bool was_partial =
-      std::exchange(is_outage_partial_, has_outage && processes_.has_other_listener());
-  if (has_outage && (!had_outage || (was_partial && !is_outage_partial_)))
-    report_event_(ServiceStop{"the service has stopped listening", is_outage_partial_});
+  Outage outage = Outage::None;
+  if (processes_.get_outage_time())
+    outage = processes_.has_other_listener() ? Outage::FirstPort : Outage::AllPorts;
+  const Outage previous = std::exchange(reported_outage_, outage);
+  if (outage > previous)
+    report_event_(ServiceStop{"the service has stopped listening", outage == Outage::FirstPort});
   const int main_id = processes_.get_main_id();
   const bool has_new_main = main_id != 0 && main_id != reported_main_id_;
-  if (!has_outage && !build_report_time_ && (had_outage || has_new_main)) report_build();
+  if (outage == Outage::None && !build_report_time_ && (previous != outage || has_new_main))
+    report_build();
 }
 
-void ServiceRun::forward_signal(const ReceivedSignal& signal) {
-  processes_.update_main_process(signal);
-  // A service that reads its signals from a descriptor has no signal-delivery stop.
-  const std::uint64_t blocked_signals = read_signal_set(processes_.get_main_id(), "SigBlk");
-  if (is_ready_ && can_request_reload(signal.number) &&
-      (blocked_signals >> (signal.number - 1) & 1) != 0) {
-    if (signal.number == SIGHUP) recorder_.accept_installed_files();
-    observe_reload(0);
-  }
-  if (signal.is_broadcast) return;
-  if (!signal.is_from_manager) forwarded_signals_.insert(signal.number);
-  processes_.forward_signal(signal);
+void ServiceRun::request_termination(Duration stop_timeout) {
+  if (phase_ == Phase::Launching) end_ = {"the service was stopped before it started"};
+  processes_.request_termination(stop_timeout);
+  syscall_stop_count_ = 0;
+  if (is_tracing_datagrams()) std::ranges::for_each(task_ids_, interrupt_task);
 }
 
-void ServiceRun::begin_termination(bool is_signalled) {
-  if (!has_executed_) end_ = {"the service was stopped before it started"};
-  processes_.begin_termination(is_signalled);
-}
-
-void ServiceRun::request_termination() {
-  if (!has_executed_) end_ = {"the service was stopped before it started"};
-  processes_.request_termination();
-}
-
-void ServiceRun::expect_sockets(const SocketCounts& counts) {
-  expected_counts_ = counts;
-  routes_.expect_routes(counts.routes, startup_deadline_.value_or(TimePoint()));
+std::size_t ServiceRun::count_open_routes() const {
+  return std::ranges::count(ports_.list_routes(), false, &BackendRoute::is_closed);
 }
 
 bool ServiceRun::has_expected_sockets() const {
-  return counts_.probe_count >= expected_counts_.probe_count && has_expected_routes();
-}
-
-bool ServiceRun::has_expected_routes() const {
-  return routes_.count_open_routes() >= expected_counts_.route_count;
+  return counts_.probe_count >= expected_counts_.probe_count &&
+         count_open_routes() >= expected_counts_.route_count;
 }
 
 bool ServiceRun::is_tracing_syscalls() const {
-  if (!has_executed_ || syscall_stop_count_ >= kMaxSyscallStopCount) return false;
-  if (is_ready_) return get_current_time() < reload_end_time_;
-  return !recorder_.is_complete() || port_.is_listening();
+  if (phase_ == Phase::Launching || syscall_stop_count_ >= kMaxSyscallStopCount) return false;
+  if (is_ready()) return get_current_time() < reload_end_time_;
+  return !recorder_.is_complete() || phase_ == Phase::Settling;
+}
+
+// A seccomp rule for sendto would also stop each reply of a running service.
+bool ServiceRun::is_tracing_datagrams() const {
+  return processes_.is_terminating() && ports_.has_translated_port(Protocol::Udp) &&
+         syscall_stop_count_ < kMaxSyscallStopCount;
 }
 
 void ServiceRun::handle_event(const TaskEvent& event) {
-  if (event.task_id != init_process_id_) timeout_keeper_.observe_event(event);
-  if (event.task_id != init_process_id_ && is_ready_) transfer_keeper_.observe_event(event);
+  if (event.task_id != init_process_id_) timeout_restorer_.observe_event(event);
+  if (event.task_id != init_process_id_ && is_ready()) partial_io_resumer_.observe_event(event);
   if (event.is_termination()) return handle_termination(event);
   // A new task's events can precede its parent's, so it may already have been reaped.
   if (event.is_task_creation() && is_unreaped_task(event.value)) task_ids_.insert(event.value);
@@ -238,11 +229,10 @@ void ServiceRun::handle_service_event(const TaskEvent& event) {
     if (!handle_signal(event)) resumed_event.value = 0;
   } else if (event.kind == TaskEventKind::Exec) {
     handle_exec(event);
-  } else if (event.is_task_creation() && (restore_time_ || !port_.is_listening())) {
+  } else if (event.is_task_creation() && phase_ <= Phase::Starting) {
     recorder_.record_task_creation(event.task_id, event.value);
   } else if (event.kind == TaskEventKind::Interrupted) {
     restart_interrupted_syscall(event.task_id);
-    notification_translator_.follow_thread(event.task_id, *notification_address_);
   } else if (event.kind == TaskEventKind::Seccomp || event.kind == TaskEventKind::Syscall) {
     const auto registers = read_registers(event.task_id);
     if (!registers) return;
@@ -250,12 +240,10 @@ void ServiceRun::handle_service_event(const TaskEvent& event) {
     if (event.kind == TaskEventKind::Syscall) handle_syscall_stop(event.task_id, *registers);
   }
   const bool should_stop = is_tracing_syscalls() || crash_monitor_.is_following(event.task_id) ||
-                           timeout_keeper_.is_following(event.task_id) ||
-                           transfer_keeper_.is_following(event.task_id) ||
-                           processes_.is_following(event.task_id) ||
-                           notification_translator_.is_following(event.task_id) ||
-                           reply_socket_binder_.is_following(event.task_id) ||
-                           (packet_info_ && packet_info_->is_following(event.task_id));
+                           timeout_restorer_.is_following(event.task_id) ||
+                           partial_io_resumer_.is_following(event.task_id) ||
+                           processes_.is_following(event.task_id) || is_tracing_datagrams() ||
+                           filters_.needs_system_call_stops(event.task_id);
   resume_transparently(resumed_event,
                        should_stop ? ResumeMode::StopAtSyscall : ResumeMode::Continue);
 }
@@ -284,9 +272,6 @@ void ServiceRun::handle_termination(const TaskEvent& event) {
   const bool has_hit_filter = filters_.remove_process(event.task_id);
   const bool has_faulted = crash_monitor_.remove_process(event.task_id) || has_hit_filter;
   exec_calls_by_task_.erase(event.task_id);
-  notification_translator_.remove_task(event.task_id);
-  if (packet_info_) packet_info_->remove_task(event.task_id);
-  reply_socket_binder_.remove_task(event.task_id);
   const bool is_main = event.task_id == processes_.get_main_id();
   const bool had_listened = processes_.has_listened();
   const std::optional<ProcessEnd> end =
@@ -303,13 +288,13 @@ void ServiceRun::handle_termination(const TaskEvent& event) {
 
 // The listener was only a start script's test of the port, so the server's start is still to come.
 void ServiceRun::resume_startup() {
-  if (std::exchange(is_ready_, false)) report_event_(ServiceStop{"the service is still starting"});
+  if (std::exchange(phase_, Phase::Starting) == Phase::Ready)
+    report_event_(ServiceStop{"the service is still starting"});
   ++counts_.probe_count;
-  is_outage_reported_ = false;
+  reported_outage_ = Outage::None;
   build_report_time_.reset();
-  restore_time_.reset();
   build_flag_.clear();
-  port_.forget_first_listener();
+  ports_.forget_first_listener();
   recorder_.mark_incomplete();
   startup_deadline_ = get_current_time() + recorder_.get_spec().settings.limits.startup_timeout;
 }
@@ -317,8 +302,7 @@ void ServiceRun::resume_startup() {
 ServiceEnd ServiceRun::describe_end(const ProcessEnd& end) const {
   std::string reason = receive_available(error_socket_.get(), Protocol::Tcp).data;
   if (reason.empty()) reason = "the service " + describe_termination(end.event);
-  return {reason, get_exit_status(end.event), is_ready_, end.has_crashed,
-          end.event.kind == TaskEventKind::Killed ? end.event.value : 0};
+  return {reason, is_ready(), end.has_crashed};
 }
 
 ServiceEnd ServiceRun::get_main_end() const {
@@ -329,53 +313,26 @@ ServiceEnd ServiceRun::get_main_end() const {
 void ServiceRun::follow_server() {
   const int server_id = processes_.get_server_id();
   if (server_id == 0 || std::exchange(recorded_server_id_, server_id) == server_id) return;
-  if (is_ready_ && recorder_.record_successor(server_id)) schedule_build_report();
+  if (is_ready() && recorder_.record_successor(server_id)) schedule_build_report();
 }
 
 bool ServiceRun::handle_signal(const TaskEvent& event) {
   if (const auto crash = crash_monitor_.observe_signal(event)) report_crash(*crash);
   const bool is_resent = reload_delay_.take_resent_signal(event.task_id, event.value);
-  if (forwarded_signals_.contains(event.value) &&
-      is_thread_of_process(event.task_id, processes_.get_main_id())) {
-    forwarded_signals_.erase(event.value);
-  }
-  if (event.value == SIGTERM && defer_overtaking_termination(event.task_id)) return false;
   if (!is_resent && reload_delay_.defer_later_signal(event.task_id, event.value)) return false;
   if (event.value == SIGTERM &&
-      processes_.is_repeated_termination(
-          read_status_number(event.task_id, "Tgid"),
-          read_signal_sender(event.task_id) == (is_isolated_ ? 0 : getpid()))) {
+      processes_.is_repeated_termination(read_status_number(event.task_id, "Tgid"),
+                                         read_signal_sender(event.task_id) == 0)) {
     return false;
   }
   if (event.value == SIGTERM) processes_.follow_wrapper(event.task_id);
   if (is_fatal_signal(event.task_id, event.value)) handle_fatal_stop(event.task_id);
-  return !is_ready_ || !can_request_reload(event.value) || handle_reload_signal(event, is_resent);
-}
-
-// ExecStop= signals $MAINPID, so its signal takes longer than the manager's direct SIGTERM.
-bool ServiceRun::defer_overtaking_termination(int task_id) {
-  const int main_id = processes_.get_main_id();
-  if (!list_queued_signals_ || !is_thread_of_process(task_id, main_id)) return false;
-  std::set<int> earlier_signals = list_queued_signals_();
-  const std::uint64_t deliverable_signals =
-      read_signal_set(task_id, "ShdPnd") & ~read_signal_set(task_id, "SigBlk");
-  std::set<int> sent_signals = reload_delay_.get_resent_signals();
-  sent_signals.insert(forwarded_signals_.begin(), forwarded_signals_.end());
-  for (const int number : sent_signals) {
-    if ((deliverable_signals >> (number - 1) & 1) != 0) earlier_signals.insert(number);
-  }
-  // The true order is unknown, so a signal that would kill the process must not precede SIGTERM.
-  std::erase_if(earlier_signals, [&](int number) {
-    return !can_request_reload(number) || !has_signal_handler(task_id, number);
-  });
-  return !earlier_signals.empty() && reload_delay_.defer_termination(main_id, earlier_signals);
+  return !is_ready() || !can_request_reload(event.value) || handle_reload_signal(event, is_resent);
 }
 
 // Services use most signals among their own processes too, so those count only from outside.
 bool ServiceRun::handle_reload_signal(const TaskEvent& event, bool is_resent) {
-  const std::optional<int> sender_id = read_signal_sender(event.task_id);
-  const bool is_external =
-      sender_id && (is_isolated_ ? *sender_id == 0 : !task_ids_.contains(*sender_id));
+  const bool is_external = read_signal_sender(event.task_id) == 0;
   if (!is_external && event.value != SIGHUP) return true;
   const int process_id = read_status_number(event.task_id, "Tgid");
   const bool is_request =
@@ -420,32 +377,27 @@ std::vector<FileDescriptor> ServiceRun::release_sockets() {
   return std::move(retained_sockets_);
 }
 
-bool ServiceRun::is_private_listener(int socket) {
-  sockaddr peer{};
-  socklen_t length = sizeof(peer);
-  return port_.is_private_socket(socket) && getpeername(socket, &peer, &length) != 0;
-}
-
 void ServiceRun::retain_sockets(int task_id, int process_id) {
   for (const int descriptor : list_task_descriptors(task_id)) {
     if (retained_sockets_.size() >= get_descriptor_limit() / 4) return;
     FileDescriptor socket = duplicate_task_descriptor(task_id, process_id, descriptor);
-    if (get_socket_protocol(socket.get()) == Protocol::Tcp && port_.is_private_socket(socket.get()))
+    if (get_socket_protocol(socket.get()) == Protocol::Tcp &&
+        ports_.is_private_socket(socket.get()))
       retained_sockets_.push_back(std::move(socket));
   }
 }
 
 void ServiceRun::report_crash(const ServiceCrash& crash) {
-  if (is_ready_ && build_report_time_) report_build();  // The fault may be in the new library.
+  if (is_ready() && build_report_time_) report_build();  // The fault may be in the new library.
   report_event_(crash);
 }
 
 void ServiceRun::handle_exec(const TaskEvent& event) {
-  has_executed_ = true;
+  phase_ = std::max(phase_, Phase::Starting);
   if (event.value != event.task_id) task_ids_.erase(event.value);
   const auto call = exec_calls_by_task_.extract(event.value);
   processes_.observe_exec(event.task_id);
-  if (!is_ready_) return recorder_.record_launch(event.task_id);
+  if (!is_ready()) return recorder_.record_launch(event.task_id);
   if (!call) return;
   call.mapped().is_by_server = processes_.is_main_or_server(event.task_id);
   call.mapped().is_by_orphan = processes_.is_root_process(event.task_id);
@@ -455,129 +407,98 @@ void ServiceRun::handle_exec(const TaskEvent& event) {
 }
 
 void ServiceRun::handle_seccomp_stop(int task_id, const Registers& registers) {
+  if (auto effect = is_ready() ? effects_.read_effect(task_id, registers) : std::nullopt)
+    report_event_(std::move(*effect));
   if (registers.orig_rax == SYS_mmap) {
     const bool has_changed =
-        recorder_.record_library(task_id, static_cast<int>(registers.r8), !is_ready_);
-    if (has_changed && is_ready_) schedule_build_report();
+        recorder_.record_library(task_id, static_cast<int>(registers.r8), !is_ready());
+    if (has_changed && is_ready()) schedule_build_report();
   } else if (registers.orig_rax == SYS_setsockopt) {
     steering_programs_.defer_program(task_id, registers);
-  } else if (registers.orig_rax == SYS_socket && static_cast<int>(registers.rdi) != AF_UNIX) {
-    reply_socket_binder_.follow_task(task_id);
-  } else if (registers.orig_rax == SYS_socket) {
-    notification_translator_.follow_task(task_id);
-  } else if (registers.orig_rax == SYS_connect || registers.orig_rax == SYS_sendto) {
-    translate_notification_address(task_id, registers, *notification_address_);
-    if (registers.orig_rax == SYS_connect && query_stop_ &&
-        redirect_self_connection(task_id, registers, port_, query_stop_))
-      has_guard_connection_ = true;
-  } else if (is_message_syscall(registers)) {
-    has_peeked_ =
-        has_peeked_ || (is_peek(registers) && is_input_syscall(task_id, registers, port_));
-    if (packet_info_ && registers.orig_rax != SYS_recvfrom)
-      packet_info_->observe_call(task_id, registers);
+  } else if (registers.orig_rax == SYS_connect) {
+    if (processes_.is_terminating()) redirect_self_connection(task_id, registers, ports_);
+  } else if (is_receive_syscall(registers)) {  // With MSG_PEEK.
+    has_peeked_ = has_peeked_ || is_input_syscall(task_id, registers, ports_);
   } else if (auto call = read_exec_call(task_id, registers)) {
     if (processes_.discard_port_probe()) resume_startup();
-    if (!is_ready_) return recorder_.record_exec_call(task_id, *call);
+    if (!is_ready()) return recorder_.record_exec_call(task_id, *call);
     exec_calls_by_task_[task_id] = {read_task_link(task_id, "exe"), call->path, call->arguments};
     report_event_(
         ServiceExec{get_current_time(), read_status_number(task_id, "Tgid"), std::move(*call)});
-  } else if (registers.orig_rax != SYS_prctl && registers.orig_rax != SYS_seccomp &&
-             registers.orig_rax != SYS_rt_sigaction && registers.orig_rax != SYS_mlockall) {
-    handle_bind_or_listen(task_id, registers);
+  } else if (registers.orig_rax == SYS_bind || registers.orig_rax == SYS_listen ||
+             registers.orig_rax == SYS_getsockname) {
+    handle_socket_call(task_id, registers);
   }
 }
 
-void ServiceRun::handle_bind_or_listen(int task_id, const Registers& registers) {
+void ServiceRun::handle_socket_call(int task_id, const Registers& registers) {
   const int process_id = read_status_number(task_id, "Tgid");
-  if (!is_ready_ && read_task_memory(task_id, registers.rsp, 1).empty() && errno == EPERM) {
-    end_ = {
-        "the service has changed its user, and the supervisor cannot observe it; add "
-        "CapabilityBoundingSet=CAP_SYS_PTRACE CAP_KILL to its unit",
-        1};
-    return skip_syscall(task_id, registers, -EPERM);
-  }
-  const bool is_performed = port_.handle_syscall(task_id, process_id, registers);
-  if (registers.orig_rax == SYS_bind && !is_performed && packet_info_ &&
-      packet_info_->redirect_transfer_bind(task_id, process_id, registers)) {
-    return;
-  }
-  if (registers.orig_rax == SYS_getsockname && !is_performed && packet_info_ &&
-      packet_info_->translate_transfer_name(task_id, process_id, registers)) {
-    return;
-  }
-  if (registers.orig_rax == SYS_bind)
-    steering_programs_.attach_deferred_program(task_id, registers);
-  if (registers.orig_rax == SYS_listen || (registers.orig_rax == SYS_bind && is_performed)) {
-    const FileDescriptor socket =
-        duplicate_task_descriptor(task_id, process_id, static_cast<int>(registers.rdi));
-    routes_.add_socket(socket.get());
-    processes_.observe_socket(process_id, socket.get(), registers.orig_rax == SYS_listen);
-    follow_server();
-  }
-  if (is_ready_) return;
-  if (port_.is_listening() && !has_executed_) {
-    startup_deadline_.reset();
-    restore_time_ = get_current_time();
-  } else if (port_.is_listening() && !build_report_time_ && !restore_time_) {
-    record_listening(task_id);
-  }
-  if (startup_deadline_ && port_.has_only_ipv4_sockets())
+  const FileDescriptor socket =
+      duplicate_task_descriptor(task_id, process_id, static_cast<int>(registers.rdi));
+  if (registers.orig_rax == SYS_getsockname)
+    return ports_.translate_socket_name(task_id, registers, socket.get());
+  port_check_time_ = std::min(port_check_time_, get_current_time() + kFirstPortCheckDelay);
+  const bool is_listen = registers.orig_rax == SYS_listen;
+  if (is_listen) ports_.observe_listen(socket.get());
+  const bool is_guarded = is_listen ? ports_.is_private_socket(socket.get())
+                                    : handle_bind(task_id, registers, socket.get());
+  if (!is_listen) steering_programs_.attach_deferred_program(task_id, registers);
+  if (!is_guarded) return;
+  processes_.observe_socket(process_id, socket.get(), is_listen);
+  follow_server();
+  if (phase_ != Phase::Starting) return;
+  listening_task_id_ = task_id;
+  if (ports_.has_first_port_listened() &&
+      ports_.count_listened_ports() >= expected_counts_.port_count)
+    return begin_settling();
+  if (startup_deadline_ && ports_.has_only_ipv4_sockets())
     startup_deadline_ = std::min(*startup_deadline_, get_current_time() + kMaxReadyDelay);
-  if (is_performed || registers.orig_rax != SYS_bind) return;
-  const Bytes address = read_bind_address(task_id, registers);
-  // Its user namespace takes from the service the right to bind low ports that the agent has.
-  const auto endpoint = decode_socket_address(address);
-  if (is_isolated_ && endpoint && endpoint->port != 0 && endpoint->port < kFirstUnprivilegedPort) {
-    const auto socket =
-        duplicate_task_descriptor(task_id, process_id, static_cast<int>(registers.rdi));
-    skip_syscall(task_id, registers, -bind_socket_address(socket.get(), address));
-  }
 }
 
-void ServiceRun::record_listening(int task_id) {
-  recorder_.record_listener(task_id);
+bool ServiceRun::handle_bind(int task_id, const Registers& registers, int socket) {
+  const Bytes address = read_bind_address(task_id, registers);
+  const std::optional<Endpoint> requested = decode_socket_address(address);
+  if (!requested || requested->port == 0) return false;
+  if (ports_.redirect_bind(task_id, registers, socket, *requested)) return true;
+  unguarded_ports_.add_socket(socket, *requested, !is_ready());
+  // Its user namespace takes from the service the right to bind low ports that the agent has.
+  if (requested->port < kFirstUnprivilegedPort)
+    skip_syscall(task_id, registers, -bind_socket_address(socket, address));
+  return false;
+}
+
+void ServiceRun::begin_settling() {
+  phase_ = Phase::Settling;
+  recorder_.record_listener(task_ids_.contains(listening_task_id_) ? listening_task_id_
+                                                                   : processes_.get_server_id());
   startup_deadline_.reset();
-  restore_time_.reset();
   listen_time_ = get_current_time();
   build_report_time_ = listen_time_ + kMaxReadyDelay;
-}
-
-// The service calls no listen for a restored listener. Its first wait on one stands for that call.
-void ServiceRun::poll_restored_listeners() {
-  const TimePoint time = get_current_time();
-  if (!has_executed_ || time < restore_poll_time_) return;
-  restore_poll_time_ = time + kRestoredListenerPollInterval;
-  if (time - restore_time_.value() >= kMaxRestoredListenDelay)
-    return record_listening(processes_.get_server_id());
-  if (const int task_id = processes_.find_accepting_task()) record_listening(task_id);
 }
 
 void ServiceRun::handle_syscall_stop(int task_id, const Registers& registers) {
   crash_monitor_.observe_syscall_stop(task_id, registers);
   processes_.observe_syscall_stop(task_id, registers);
-  notification_translator_.observe_syscall_stop(task_id, registers, *notification_address_);
-  if (packet_info_) packet_info_->observe_syscall_stop(task_id, registers);
-  reply_socket_binder_.observe_syscall_stop(task_id, registers);
-  if (!is_tracing_syscalls()) return;
-  ++syscall_stop_count_;
-  if (restore_time_ && is_input_syscall(task_id, registers, port_)) record_listening(task_id);
-  if (!is_ready_ && recorder_.is_complete()) {  // listen has returned.
-    if (restore_time_) return;
-    if ((expected_counts_.route_count == 0 && has_expected_sockets()) ||
-        (is_input_syscall(task_id, registers, port_) && has_expected_routes()))
+  if (is_tracing_datagrams() && registers.orig_rax == SYS_sendto && is_syscall_entry(registers))
+    redirect_self_datagram(task_id, registers, ports_);
+  const bool is_recording = is_tracing_syscalls();
+  if (is_recording || is_tracing_datagrams()) ++syscall_stop_count_;
+  if (!is_recording) return;
+  if (!is_ready() && recorder_.is_complete()) {  // listen has returned.
+    if ((expected_counts_.route_count <= 1 && has_expected_sockets()) ||
+        (is_input_syscall(task_id, registers, ports_) &&
+         count_open_routes() >= expected_counts_.route_count))
       report_build();
     // Input can arrive before the report, since the guard stays open while the agent is away.
-    if (!is_ready_ && filters_.is_waiting_for_build()) filters_.set_build(recorder_.get_spec());
+    if (!is_ready() && filters_.is_waiting_for_build()) filters_.set_build(recorder_.get_spec());
     return;
   }
   if (is_syscall_entry(registers)) {
     // The start must end before any input is read, or a client could influence the build.
-    if (!is_ready_ && port_.is_listening() && is_input_syscall(task_id, registers, port_)) {
-      report_build();
-    }
-  } else if (!is_ready_) {
+    if (phase_ == Phase::Settling && is_input_syscall(task_id, registers, ports_)) report_build();
+  } else if (!is_ready()) {
     recorder_.record_startup_syscall(task_id, registers);
-  } else if (is_tracing_syscalls() && recorder_.record_reload_syscall(task_id, registers)) {
+  } else if (recorder_.record_reload_syscall(task_id, registers)) {
     reload_end_time_ = get_current_time() + kReloadObservationTime;
     schedule_build_report();
   }
@@ -590,20 +511,31 @@ void ServiceRun::schedule_build_report() {
 }
 
 void ServiceRun::report_build() {
-  is_ready_ = true;
+  phase_ = Phase::Ready;
   build_report_time_.reset();
   recorder_.mark_complete();
   ReplicaSpec spec = recorder_.get_spec();
   filters_.set_build(spec);
   const BuildId build_id = hasher_.compute_build_id(spec);
-  reported_routes_ = routes_.list_routes();
-  counts_.route_count = std::max(counts_.route_count, routes_.count_open_routes());
-  counts_.routes = routes_.list_own_routes();
-  if (is_outage_reported_) return;
+  // Replicas must not wait for a port that the service does not open.
+  for (PrivateListener& listener : spec.settings.extra_listeners) {
+    if (!ports_.has_listened(listener.protocol,
+                             listener.port != 0 ? listener.port : ports_.get_endpoint().port))
+      listener = {spec.protocol, 0, spec.settings.tls.has_value()};
+  }
+  reported_routes_ = ports_.list_routes();
+  reported_warnings_ = list_port_warnings();
+  counts_.port_count = ports_.count_listened_ports();
+  counts_.route_count = std::max(counts_.route_count, count_open_routes());
+  if (reported_outage_ != Outage::None) return;
   reported_main_id_ = processes_.get_main_id();
-  report_event_(RunningService{build_id, std::move(spec), port_.get_endpoint(), reported_main_id_,
-                               build_flag_.set_build(build_id), /*accepts_filter_updates=*/true,
-                               reported_routes_});
+  report_event_(RunningService{.build_id = build_id,
+                               .replica_spec = std::move(spec),
+                               .backend = ports_.get_endpoint(),
+                               .process_id = reported_main_id_,
+                               .build_flag = build_flag_.set_build(build_id),
+                               .routes = reported_routes_,
+                               .port_warnings = reported_warnings_});
 }
 
 }  // namespace tocsin

@@ -28,6 +28,7 @@ class SpawnedSupervisor {
   SpawnedSupervisor& operator=(const SpawnedSupervisor&) = delete;
   ~SpawnedSupervisor();
 
+  [[nodiscard]] int get_process_id() const { return process_.get_pid(); }
   [[nodiscard]] FileDescriptor take_channel() { return std::move(channel_); }
 
  private:

@@ -40,7 +40,7 @@ bool has_event_source(int process_id) {
 }
 
 // A wait for a client counts as internal.
-bool has_internal_wait(int task_id, PrivatePort& port) {
+bool has_internal_wait(int task_id, const LivePorts& ports) {
   const std::optional<BlockedSyscall> call = read_blocked_syscall(task_id);
   if (!call || std::ranges::count(kInternalWaitNumbers, call->number) == 0 ||
       read_syscall_timeout(task_id, *call)) {
@@ -51,7 +51,8 @@ bool has_internal_wait(int task_id, PrivatePort& port) {
   std::set<int> external_descriptors;
   for (const int descriptor : list_task_descriptors(process_id)) {
     if (is_event_source(process_id, descriptor) &&
-        !port.is_private_socket(duplicate_task_descriptor(task_id, process_id, descriptor).get())) {
+        !ports.is_private_socket(
+            duplicate_task_descriptor(task_id, process_id, descriptor).get())) {
       external_descriptors.insert(descriptor);
     }
   }
@@ -74,7 +75,7 @@ bool has_timer_below(Duration limit, int task_id) {
 
 }  // namespace
 
-void StallDetector::sample_tasks(const std::set<int>& task_ids, PrivatePort& port,
+void StallDetector::sample_tasks(const std::set<int>& task_ids, const LivePorts& ports,
                                  const std::function<bool(int)>& ignores_stop) {
   std::vector<int> process_ids;
   std::ranges::copy_if(task_ids, std::back_inserter(process_ids),
@@ -83,16 +84,13 @@ void StallDetector::sample_tasks(const std::set<int>& task_ids, PrivatePort& por
   if (std::exchange(cpu_time_, cpu_time) != cpu_time) activity_time_ = get_current_time();
   const auto is_task_idle = [&](int task_id) {
     return read_task_state(task_id) == 'S' &&
-           (ignores_stop(task_id) || has_internal_wait(task_id, port));
+           (ignores_stop(task_id) || has_internal_wait(task_id, ports));
   };
   const Duration idle_duration = get_current_time() - activity_time_;
   is_idle_ = idle_duration >= kMinIdleDuration && std::ranges::all_of(task_ids, is_task_idle);
   is_stalled_ = is_idle_ && idle_duration >= kMinStallDuration &&
                 std::ranges::none_of(process_ids, has_event_source) &&
                 std::ranges::none_of(task_ids, std::bind_front(has_timer_below, timer_limit_)) &&
-                (!waits_for_timers_ ||
-                 std::ranges::all_of(
-                     task_ids, [&](int task_id) { return has_internal_wait(task_id, port); })) &&
                 sum_cpu_times(process_ids) == cpu_time;
 }
 

@@ -5,7 +5,7 @@
 #include <set>
 
 #include "common/time.h"
-#include "sandbox/linux/spec/private_port.h"
+#include "supervisor/linux/live_ports.h"
 
 namespace tocsin {
 
@@ -14,12 +14,10 @@ namespace tocsin {
 class StallDetector {
  public:
   // Call it at intervals. The timers of tasks that satisfy ignores_stop are not part of a stop.
-  void sample_tasks(const std::set<int>& task_ids, PrivatePort& port,
+  void sample_tasks(const std::set<int>& task_ids, const LivePorts& ports,
                     const std::function<bool(int)>& ignores_stop);
   // Those timers prevent a stall if they are shorter than `limit`.
   void set_timer_limit(Duration limit) { timer_limit_ = limit; }
-  // From now on all of them do.
-  void enable_timer_waits() { waits_for_timers_ = true; }
   [[nodiscard]] bool is_idle() const { return is_idle_; }
   // They have been idle for long, and have no connection that could wake them.
   [[nodiscard]] bool is_stalled() const { return is_stalled_; }
@@ -28,7 +26,6 @@ class StallDetector {
   std::optional<Duration> cpu_time_;
   TimePoint activity_time_;
   Duration timer_limit_{};
-  bool waits_for_timers_ = false;
   bool is_idle_ = false;
   bool is_stalled_ = false;
 };

@@ -1,17 +1,11 @@
 #pragma once
 
-#include <string>
-#include <vector>
-
-#include "supervisor/linux/agent_link.h"
+#include "platform/file_descriptor.h"
 
 namespace tocsin {
 
-// Runs a service once the agent has sent its settings, and returns the process's exit status.
-// - Without exec_command the settings hold the command. The service restarts whenever it ends.
-//   Losing the link stops it, with SIGTERM first.
-// - With exec_command the supervisor stands in for the service: it forwards signals, restarts the
-//   service after a crash, and otherwise ends as the service did, by its status or its signal.
-[[nodiscard]] Result<int> run_supervisor(AgentLink link, std::vector<std::string> exec_command);
+// Runs the command of the settings that the agent sends on `channel`, and restarts it whenever it
+// ends. Returns once the service has stopped, after the channel's end, SIGTERM, SIGINT or SIGQUIT.
+void run_supervisor(FileDescriptor channel);
 
 }  // namespace tocsin

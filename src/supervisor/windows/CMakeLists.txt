@@ -1,1 +1,2 @@
 tocsin_add_library(supervisor DEPENDS tocsin_execution_filter_windows)
+tocsin_add_executable(tocsin-service-host SOURCES host_main.cpp DEPENDS tocsin_supervisor)

@@ -7,22 +7,16 @@
 #include "platform/clock.h"
 #include "platform/windows/network/winsock.h"
 #include "supervisor/windows/background_stop.h"
+#include "supervisor/windows/hosted_monitor.h"
 #include "supervisor/windows/service_run.h"
 
 namespace tocsin {
 namespace {
 
 constexpr Duration kStartupPollInterval = std::chrono::milliseconds(5);
-// A service that is never idle counts as ready this long after it has opened its port.
-constexpr Duration kMaxSettleTime = std::chrono::seconds(2);
 // A run that was ready is restarted at once, because a worm decides how long it lasts.
 constexpr Duration kMinRetryDelay = std::chrono::milliseconds(100);
 constexpr Duration kMaxRetryDelay = std::chrono::seconds(5);
-
-template <typename Handler, typename... Arguments>
-void call_if_set(const Handler& handler, const Arguments&... arguments) {
-  if (handler) handler(arguments...);
-}
 
 class DebuggingMonitor final : public ServiceMonitor {
  public:
@@ -124,8 +118,11 @@ class DebuggingMonitor final : public ServiceMonitor {
     TOCSIN_ASSIGN_OR_RETURN(spec, describe_command(settings_));
     TOCSIN_ASSIGN_OR_RETURN(
         port, settings_.backend ? settings_.backend->port : find_free_port(settings_.protocol));
-    run_ = std::make_shared<ServiceRun>(settings_, std::move(spec), port, filters_,
+    PortPlan ports = plan_live_ports(spec, port);
+    run_ = std::make_shared<ServiceRun>(std::move(spec), std::move(ports),
                                         std::bind_front(&EventLink::post_event, link_));
+    run_->set_filters(filters_);
+    run_->start_command(settings_.lock_directory, port);
     return {};
   }
 
@@ -213,9 +210,9 @@ class DebuggingMonitor final : public ServiceMonitor {
 
 Result<std::unique_ptr<ServiceMonitor>> ServiceMonitor::create(asio::io_context& io_context,
                                                                SupervisorSettings settings,
-                                                               const Path& /*socket_directory*/,
                                                                Handlers handlers) {
-  if (settings.command.empty()) return make_error("on Windows a service needs the key `command`");
+  if (!settings.windows_service.empty())
+    return create_hosted_monitor(io_context, std::move(settings), std::move(handlers));
   return std::make_unique<DebuggingMonitor>(io_context, std::move(settings), std::move(handlers));
 }
 

@@ -39,21 +39,20 @@ Result<ReplicaSpec> describe_command(const SupervisorSettings& settings) {
   TOCSIN_ASSIGN_OR_RETURN(
       program, find_service_program(settings.command.at(0), directory, settings.environment));
   spec.arguments.front() = get_final_path(program).string();
-  // A debugger otherwise changes the layout of the heap.
-  set_variable(spec.environment, "_NO_DEBUG_HEAP=1");
+  set_variable(spec.environment, kNormalHeapVariable);
   for (const std::string& assignment : settings.environment)
     set_variable(spec.environment, assignment);
+  if (!settings.windows_service.empty())
+    set_variable(spec.environment, std::string(kServiceNameVariable) + settings.windows_service);
   apply_replica_settings(spec, settings.replica, settings.private_paths);
   return spec;
 }
 
-ServiceRun::ServiceRun(const SupervisorSettings& settings, ReplicaSpec spec,
-                       std::uint16_t private_port, const ExecutionFilterSet& filters,
-                       std::function<void(ServiceEvent)> on_event)
+ServiceRun::ServiceRun(ReplicaSpec spec, PortPlan ports, std::function<void(ServiceEvent)> on_event)
     : spec_(std::move(spec)),
       on_event_(std::move(on_event)),
-      hooks_(debugger_.get_process(), debugger_.get_breakpoints(),
-             plan_live_ports(spec_, private_port), std::bind_front(&ServiceRun::handle_exec, this),
+      hooks_(debugger_.get_process(), debugger_.get_breakpoints(), std::move(ports),
+             std::bind_front(&ServiceRun::handle_exec, this),
              [this] {
                if (is_ready_) on_event_(BuildChange{});
              }),
@@ -62,8 +61,9 @@ ServiceRun::ServiceRun(const SupervisorSettings& settings, ReplicaSpec spec,
                   is_ending_ |= hit.action == HitAction::EndedProcess;
                   on_event_(hit);
                 }),
-      exec_gate_(generate_random_uint64(), on_event_) {
-  set_filters(filters);
+      exec_gate_(generate_random_uint64(), on_event_) {}
+
+void ServiceRun::start_command(const Path& lock_path, std::uint16_t private_port) {
   const LaunchOptions options{
       .arguments =
           substitute_port(spec_.arguments, spec_.fixed_port != 0 ? spec_.fixed_port : private_port),
@@ -71,8 +71,7 @@ ServiceRun::ServiceRun(const SupervisorSettings& settings, ReplicaSpec spec,
       .working_directory = spec_.working_directory,
       .standard_handles = {nullptr, GetStdHandle(STD_ERROR_HANDLE),
                            GetStdHandle(STD_ERROR_HANDLE)}};
-  debugger_.start_process(
-      std::bind_front(&ServiceRun::launch_service, this, Path(settings.lock_directory), options));
+  debugger_.start_process(std::bind_front(&ServiceRun::launch_service, this, lock_path, options));
 }
 
 Result<LaunchedProcess> ServiceRun::launch_service(const Path& lock_path, LaunchOptions options,
@@ -93,7 +92,12 @@ Result<LaunchedProcess> ServiceRun::launch_service(const Path& lock_path, Launch
 
 bool ServiceRun::has_opened_port() {
   const auto lock = debugger_.lock_state();
-  return hooks_.get_endpoint().has_value();
+  return hooks_.get_endpoint() && !debugger_.get_process().get_threads().empty();
+}
+
+bool ServiceRun::has_reported_stop() {
+  const auto lock = debugger_.lock_state();
+  return has_reported_stop_;
 }
 
 bool ServiceRun::is_idle() {
@@ -106,8 +110,7 @@ RunningService ServiceRun::describe_service() {
   is_ready_ = true;
   return {compute_build_id(spec_),       spec_,
           hooks_.get_endpoint().value(), debugger_.get_process().get_process_id(),
-          /*build_flag=*/nullptr,        /*accepts_filter_updates=*/true,
-          hooks_.list_routes()};
+          /*build_flag=*/nullptr,        hooks_.list_routes()};
 }
 
 void ServiceRun::update_replica_settings(const SupervisorSettings& settings) {
@@ -164,9 +167,35 @@ void ServiceRun::kill_service() {
   if (!debugger_.get_process().get_threads().empty()) debugger_.get_process().kill_process();
 }
 
+void ServiceRun::read_start_parameters() {
+  const TargetProcess& process = debugger_.get_process();
+  spec_.arguments = split_command_line(process.read_command_line());
+  spec_.arguments.resize(std::max<std::size_t>(spec_.arguments.size(), 1));
+  spec_.arguments.front() = program_path_;
+  spec_.environment = process.read_environment();
+  spec_.working_directory = process.read_working_directory().string();
+}
+
+void ServiceRun::handle_status_report(const StoppedThread& thread) {
+  const auto status = decode_value<SERVICE_STATUS>(
+      debugger_.get_process().read_memory(thread.registers.Rdx, sizeof(SERVICE_STATUS)));
+  has_reported_stop_ |= status && (status->dwCurrentState == SERVICE_STOP_PENDING ||
+                                   status->dwCurrentState == SERVICE_STOPPED);
+}
+
 void ServiceRun::handle_module(const LoadedModule& module) {
-  if (const Result<> result = hooks_.add_hooks(module); !result)
+  if (program_path_.empty()) program_path_ = module.path;
+  // By now the loader has prepared the parameters, and the program has not changed them.
+  if (module.is_system_library && module.name == "kernelbase.dll" && spec_.arguments.empty())
+    read_start_parameters();
+  if (module.is_system_library && module.name == "sechost.dll") {
+    std::ignore = debugger_.get_breakpoints().add_export_breakpoint(
+        module, "SetServiceStatus", this, std::bind_front(&ServiceRun::handle_status_report, this));
+  }
+  if (const Result<> result = hooks_.add_hooks(module); !result) {
+    debugger_.get_process().kill_process();
     on_event_(ServiceEnd{result.error().message});
+  }
   enforcer_.handle_module(module);
   if (module.is_system_library || !loaded_paths_.insert(module.path).second) return;
   // The file of a requested library may have been replaced since the request.

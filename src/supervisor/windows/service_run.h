@@ -20,15 +20,25 @@ using ServiceEvent =
 // Describes `settings.command` without its code files.
 [[nodiscard]] Result<ReplicaSpec> describe_command(const SupervisorSettings& settings);
 
+// A service that is never idle counts as ready this long after it has opened its port.
+inline constexpr Duration kMaxSettleTime = std::chrono::seconds(2);
+// A debugger otherwise changes the layout of the heap.
+inline constexpr std::string_view kNormalHeapVariable = "_NO_DEBUG_HEAP=1";
+
 // One run of a live service under the debug API. Destruction kills it.
 class ServiceRun final : private Debugger::Observer {
  public:
-  // on_event runs on another thread, and must not call this object.
-  ServiceRun(const SupervisorSettings& settings, ReplicaSpec spec, std::uint16_t private_port,
-             const ExecutionFilterSet& filters, std::function<void(ServiceEvent)> on_event);
+  // on_event runs on another thread, and must not call this object. A `spec` without arguments is
+  // completed from the process. The run starts with start_command, or through get_debugger.
+  ServiceRun(ReplicaSpec spec, PortPlan ports, std::function<void(ServiceEvent)> on_event);
   ~ServiceRun() override { debugger_.stop_process(); }
 
+  void start_command(const Path& lock_path, std::uint16_t private_port);
+  [[nodiscard]] Debugger& get_debugger() { return debugger_; }
+
   [[nodiscard]] bool has_opened_port();
+  // Whether the process has told the service control manager that it is stopping.
+  [[nodiscard]] bool has_reported_stop();
   [[nodiscard]] bool is_idle();
   // Requires an open port. From then on the service counts as ready.
   [[nodiscard]] RunningService describe_service();
@@ -47,6 +57,8 @@ class ServiceRun final : private Debugger::Observer {
  private:
   [[nodiscard]] Result<LaunchedProcess> launch_service(const Path& lock_path, LaunchOptions options,
                                                        DWORD creation_flags);
+  void read_start_parameters();
+  void handle_status_report(const StoppedThread& thread);
   void handle_module(const LoadedModule& module) override;
   void handle_fault(const StoppedThread& thread, const EXCEPTION_RECORD& exception,
                     bool is_first_chance) override;
@@ -64,6 +76,8 @@ class ServiceRun final : private Debugger::Observer {
   CallFilters call_filters_;
   std::set<std::string> loaded_paths_;
   std::optional<ServiceCrash> handled_fault_;  // It counts as a crash if the service then exits.
+  std::string program_path_;
+  bool has_reported_stop_ = false;
   bool is_ready_ = false;
   bool is_ending_ = false;
 };

@@ -1,5 +1,7 @@
 #include "verifier/package_version.h"
 
+#include <algorithm>
+
 #include "common/text.h"
 #include "platform/linux/io/open_file.h"
 #include "sandbox/linux/spec/replica_spec.h"
@@ -27,15 +29,20 @@ std::string find_owning_package(const Path& database_directory, const std::strin
 
 }  // namespace
 
-std::string find_package_version(const OpaqueReplicaSpec& spec, const Path& database_directory) {
+std::string find_package_version(const OpaqueReplicaSpec& spec, const std::string& code_location,
+                                 const Path& database_directory) {
   const ReplicaSpec build = spec;
   std::error_code error;
   const Path program = std::filesystem::canonical(build.program, error);
-  const auto file = build.files.find(program);
+  const auto file = std::ranges::find_if(build.files, [&](const auto& entry) {
+    if (code_location.empty()) return entry.first == program;
+    return entry.second.role == FileRole::Code &&
+           code_location.starts_with(Path(entry.first).filename().string() + '+');
+  });
   if (file == build.files.end() || !file->second.descriptor ||
-      read_file_metadata(file->second.descriptor->get()) != read_file_metadata(program))
+      read_file_metadata(file->second.descriptor->get()) != read_file_metadata(Path(file->first)))
     return {};
-  const std::string package = find_owning_package(database_directory, program);
+  const std::string package = find_owning_package(database_directory, file->first);
   constexpr std::string_view kPackageField = "Package: ";
   constexpr std::string_view kVersionField = "Version: ";
   bool is_in_stanza = false;

@@ -2,15 +2,18 @@
 
 #include <algorithm>
 
+#include "effects/linux/effect_hooks.h"
 #include "execution_filter/linux/derivation.h"
 #include "execution_filter/linux/filter_plans.h"
 #include "platform/heap.h"
-#include "platform/linux/io/open_file.h"
 #include "sandbox/linux/confinement/failure_log.h"
+#include "sandbox/linux/confinement/stub_router.h"
 #include "sandbox/linux/replay/gap_observer.h"
 #include "sandbox/linux/spec/absent_paths.h"
 #include "sandbox/linux/spec/host_paths.h"
+#include "sandbox/opaque_replica_spec.h"
 #include "verifier/encoding_models.h"
+#include "verifier/replay_budget.h"
 
 namespace tocsin {
 namespace {
@@ -23,26 +26,62 @@ Result<ReplayOutcome> replay_probe(Replica& replica) {
                         {.work_limit = kWorkLimit, .skips_long_sleeps = true});
 }
 
+// Bounds what an audit adds to a run that has a budget: a stop costs about 10 us.
+class BoundedAuditor final : public StopHandler {
+ public:
+  explicit BoundedAuditor(GapObserver& observer) : observer_(observer) {}
+
+  StopAction handle_event(const TaskEvent& event) override {
+    return ++stop_count_ > kMaxStopCount ? StopAction::Finish : observer_.handle_event(event);
+  }
+  [[nodiscard]] bool is_complete() const { return stop_count_ <= kMaxStopCount; }
+
+ private:
+  static constexpr std::size_t kMaxStopCount = 512;
+
+  GapObserver& observer_;
+  std::size_t stop_count_ = 0;
+};
+
+// Adds the gaps that only the outcome shows.
+ReplayAudit complete_audit(ReplayAudit audit, const ReplicaSpec& spec, const ReplayOutcome& outcome,
+                           bool is_proof) {
+  if (!audit.gap && outcome.end == ReplayEnd::LimitExceeded && !outcome.write)
+    audit.gap = {ResourceKind::Limit, outcome.detail};
+  // A proof has been repeated with the failure of a configured stub, whose success is typical.
+  const std::string& stub = outcome.used_stub;
+  if (!audit.gap && !stub.empty() &&
+      !(is_proof && (is_configured_stub(spec, stub) || is_system_server(stub))))
+    audit.gap = {ResourceKind::BackEnd, stub};
+  if (!is_proof && !audit.gap && outcome.has_certificate_request)
+    audit.gap = {ResourceKind::Login, "a TLS client certificate"};
+  return audit;
+}
+
 }  // namespace
+
+ReplayOptions ReplicaBackend::complete_options(ReplayOptions options) const {
+  options.conditions.helper_selector = helper_selector_;
+  options.conditions.advances_clocks = advances_clocks_;
+  options.program_assumption = program_assumption_;
+  options.contains_name = contains_encoded_name;
+  options.skips_long_sleeps = true;
+  options.uses_virtual_clock = true;
+  return options;
+}
 
 Result<ReplayOutcome> ReplicaBackend::replay_script(const ReplayScript& script,
                                                     const RunProbes& probes,
                                                     const RunLimits& limits) {
-  ReplayOptions options;
-  options.cpu_limit = limits.cpu_limit;
-  options.work_limit = limits.work_limit;
-  options.stall_limit = limits.stall_limit;
-  options.watch = probes.watch;
-  options.inspects_heap = probes.inspects_heap;
-  options.conditions = probes.conditions;
-  options.conditions.helper_selector = helper_selector_;
-  options.limits_sleep = limits.limits_sleep;
-  options.extends_timeout = limits.extends_timeout;
-  options.skips_long_sleeps = true;
-  options.min_skipped_sleep = limits.min_skipped_sleep;
-  options.program_assumption = program_assumption_;
-  options.contains_name = contains_encoded_name;
-  options.skips_final_timers = skips_final_timers_;
+  ReplayOptions options = complete_options({.cpu_limit = limits.cpu_limit,
+                                            .work_limit = limits.work_limit,
+                                            .stall_limit = limits.stall_limit,
+                                            .watch = probes.watch,
+                                            .inspects_heap = probes.inspects_heap,
+                                            .conditions = probes.conditions,
+                                            .limits_sleep = limits.limits_sleep,
+                                            .extends_timeout = limits.extends_timeout,
+                                            .min_skipped_sleep = limits.min_skipped_sleep});
   // This takes a restore out of most proofs. Only a run that finds the write counts, because the
   // watched addresses come from the other replica.
   if (probes.watch && probes.watch->region == SlotWatch::Region::Stack && !probes.watch->is_guess) {
@@ -52,7 +91,13 @@ Result<ReplayOutcome> ReplicaBackend::replay_script(const ReplayScript& script,
       if (outcome && outcome->write) return outcome;
     }
   }
-  TOCSIN_ASSIGN_OR_RETURN(replica, acquire_replica(ReplicaUse::Restorable));
+  options.probes = make_effect_probes(replicas_.get_spec(), script, probes.conditions.canary);
+  if (std::exchange(audits_next_replay_, false) && !probes.watch && !probes.conditions.canary &&
+      !has_assumptions() &&
+      std::ranges::none_of(options.probes, &EffectProbe::needs_system_call_stops))
+    return replay_with_audit(script, options);
+  const ReplicaUse use = probes.conditions.defers_timers ? ReplicaUse::New : ReplicaUse::Restorable;
+  TOCSIN_ASSIGN_OR_RETURN(replica, acquire_replica(use));
   return replica.replay_script(script, options);
 }
 
@@ -67,12 +112,7 @@ Result<ExecutionFilter> ReplicaBackend::derive_execution_filter(const Violation&
   const auto run_trial = [&](const ReplayScript& input,
                              StopHandler* handler) -> Result<ReplayOutcome> {
     TOCSIN_ASSIGN_OR_RETURN(replica, acquire_replica(ReplicaUse::Final));
-    ReplayOptions options{.stop_handler = handler,
-                          .contains_name = contains_encoded_name,
-                          .program_assumption = program_assumption_,
-                          .skips_long_sleeps = true};
-    options.conditions.helper_selector = helper_selector_;
-    return replica.replay_script(input, options);
+    return replica.replay_script(input, complete_options({.stop_handler = handler}));
   };
   return copied_modules_.derive_filter(violation,
                                        {script, get_settings().probe_request, run_trial});
@@ -110,24 +150,64 @@ Result<std::vector<std::string>> ReplicaBackend::list_absent_paths(const ReplayS
   AbsentPathObserver observer(replicas_.get_spec(), includes_mapped_files);
   TOCSIN_ASSIGN_OR_RETURN(replica, acquire_replica(ReplicaUse::Restorable));
   TOCSIN_RETURN_IF_ERROR(
-      replica.replay_script(script, {.stop_handler = &observer,
-                                     .skips_long_sleeps = true,
-                                     .skips_final_timers = skips_final_timers_}));
+      replica.replay_script(script, complete_options({.stop_handler = &observer})));
   return observer.take_paths();
 }
 
-Result<ReplayAudit> ReplicaBackend::audit_replay(const ReplayScript& script) {
-  GapObserver observer(replicas_.get_spec(), GapObserver::Subject::Refutation);
+Result<ReplayAudit> ReplicaBackend::run_audit(const ReplayScript& script, bool is_proof,
+                                              const std::optional<SlotWatch>& watch) {
+  using Subject = GapObserver::Subject;
+  const ReplicaSpec& spec = replicas_.get_spec();
+  GapObserver observer(spec, is_proof ? Subject::Proof : Subject::Refutation);
   TOCSIN_ASSIGN_OR_RETURN(replica, acquire_replica(ReplicaUse::Restorable));
-  TOCSIN_ASSIGN_OR_RETURN(
-      outcome, replica.replay_script(script, {.stop_handler = &observer,
-                                              .conditions = {.helper_selector = helper_selector_},
-                                              .skips_long_sleeps = true}));
-  if (outcome.end == ReplayEnd::Timeout)
+  const ReplayOptions options =
+      complete_options({.stop_handler = &observer,
+                        .watch = watch,
+                        .inspects_heap = watch && watch->region == SlotWatch::Region::Heap,
+                        .extends_timeout = is_proof});
+  TOCSIN_ASSIGN_OR_RETURN(outcome, replica.replay_script(script, options));
+  // Nothing after a proof's write counts.
+  if (outcome.end == ReplayEnd::Timeout && !outcome.write)
     return make_error("the audit of the replay reached {}", outcome.detail);
-  ReplayAudit audit = observer.take_audit();
-  if (!audit.gap && outcome.end == ReplayEnd::LimitExceeded)
-    audit.gap = {ResourceKind::Limit, outcome.detail};
+  return complete_audit(observer.take_audit(), spec, outcome, is_proof);
+}
+
+bool ReplicaBackend::has_assumptions() const {
+  return helper_selector_ || advances_clocks_ || program_assumption_ != ProgramAssumption::None;
+}
+
+Result<ReplayOutcome> ReplicaBackend::replay_with_audit(const ReplayScript& script,
+                                                        ReplayOptions options) {
+  audited_run_.reset();
+  GapObserver observer(replicas_.get_spec(), GapObserver::Subject::Refutation);
+  BoundedAuditor auditor(observer);
+  options.syscall_observer = &auditor;
+  TOCSIN_ASSIGN_OR_RETURN(replica, acquire_replica(ReplicaUse::Restorable));
+  TOCSIN_ASSIGN_OR_RETURN(outcome, replica.replay_script(script, options));
+  // A separate audit has higher limits, and so would get further.
+  if (auditor.is_complete() && outcome.end != ReplayEnd::Timeout &&
+      outcome.end != ReplayEnd::LimitExceeded && !outcome.has_skipped_sleep) {
+    audited_run_ = {script, outcome.sent_script,
+                    complete_audit(observer.take_audit(), replicas_.get_spec(), outcome, false)};
+  }
+  return outcome;
+}
+
+bool ReplicaBackend::has_clean_audit(const ReplayScript& script) const {
+  return audited_run_ && !has_assumptions() && audited_run_->sent_script == script &&
+         !audited_run_->audit.gap && audited_run_->audit.unknown_paths.empty();
+}
+
+Result<ReplayAudit> ReplicaBackend::audit_replay(const ReplayScript& script) {
+  const bool is_audited = audited_run_ && !has_assumptions() && audited_run_->script == script;
+  TOCSIN_ASSIGN_OR_RETURN(audit, is_audited ? audited_run_->audit
+                                            : run_audit(script, /*is_proof=*/false, std::nullopt));
+  const ReplayAudit& start = replicas_.get_start_audit();
+  if (!audit.gap) audit.gap = start.gap;
+  audit.unknown_paths.insert(audit.unknown_paths.end(), start.unknown_paths.begin(),
+                             start.unknown_paths.end());
+  if (audit.unknown_paths.size() > kMaxReportedPathCount && !audit.gap)
+    audit.gap = {ResourceKind::File, audit.unknown_paths.back()};
   if (audit.library_paths.empty()) return audit;
   if (!can_load_libraries_) can_load_libraries_ = can_load_libraries(replicas_.get_spec());
   if (!*can_load_libraries_) audit.library_paths.clear();
@@ -136,18 +216,26 @@ Result<ReplayAudit> ReplicaBackend::audit_replay(const ReplayScript& script) {
 
 ReplayAudit ReplicaBackend::audit_proof(const ReplayScript& script,
                                         const std::optional<SlotWatch>& watch) {
-  GapObserver observer(replicas_.get_spec(), GapObserver::Subject::Proof);
-  if (Result<Replica> replica = acquire_replica(ReplicaUse::Restorable)) {
-    ReplayOptions options{.stop_handler = &observer,
-                          .contains_name = contains_encoded_name,
-                          .program_assumption = program_assumption_,
-                          .skips_long_sleeps = true};
-    options.conditions.helper_selector = helper_selector_;
-    options.watch = watch;
-    options.inspects_heap = watch && watch->region == SlotWatch::Region::Heap;
-    std::ignore = replica->replay_script(script, options);
-  }
-  return observer.take_audit();
+  // An overloaded host or a lost replica can fail one attempt.
+  const auto attempt_audit = [&] { return run_audit(script, /*is_proof=*/true, watch); };
+  Result<ReplayAudit> audit = attempt_audit();
+  if (!audit) audit = attempt_audit();
+  return audit ? std::move(*audit)
+               : ReplayAudit{ReplicaGap{ResourceKind::Limit, audit.error().message}};
+}
+
+std::optional<ReplicaGap> ReplicaBackend::get_start_gap() const {
+  const ReplayAudit& start = replicas_.get_start_audit();
+  return start.gap.value_or(ReplicaGap{ResourceKind::File, "one that its start looks up"});
+}
+
+std::optional<ReplayOutcome> ReplicaBackend::replay_without_start_substitutes(
+    const ReplayScript& script) {
+  Result<Replica> replica = replicas_.acquire_without_substitutes();
+  if (!replica) return std::nullopt;
+  Result<ReplayOutcome> outcome =
+      replica->replay_script(script, complete_options({.inspects_heap = true}));
+  return outcome ? std::optional(std::move(*outcome)) : std::nullopt;
 }
 
 bool ReplicaBackend::is_only_caller(const CallFrame& caller, const CallFrame& callee) {
@@ -175,46 +263,22 @@ bool ReplicaBackend::is_only_caller(const CallFrame& caller, const CallFrame& ca
   });
 }
 
-std::vector<binding::ConfigurationText> ReplicaBackend::list_configuration_texts() const {
-  const ReplicaSpec& spec = replicas_.get_spec();
-  auto texts = binding::describe_command_texts(spec.arguments, spec.environment);
-  for (const auto& [path, file] : spec.files) {
-    const bool is_service_file =
-        file.role != FileRole::Code && (file.role != FileRole::Support || file.is_private);
-    if (is_service_file && !file.descriptor && !binding::is_code_file(path, file.content))
-      texts.push_back({Path(path).filename(), file.content, file.is_private});
-  }
-  return texts;
-}
-
-bool ReplicaBackend::is_code_word(ByteView word) const {
-  // The constants of a larger file, such as a runtime, would take longer than a replay to search.
-  constexpr std::size_t kMaxSearchedBytes = std::size_t{16} << 20;
-  // The service's own files come first, because they hold most of its words.
-  for (const bool is_library : {false, true}) {
-    for (const auto& [path, file] : replicas_.get_spec().files) {
-      if (file.is_private || has_library_name(path) != is_library ||
-          (file.role != FileRole::Code && file.role != FileRole::Configuration))
-        continue;
-      const Bytes code =
-          file.descriptor
-              ? read_open_file(file.descriptor->get(), 0, kMaxSearchedBytes).value_or("")
-              : file.content;
-      if (binding::is_code_file(path, code) && binding::has_code_word(code, word, is_library))
-        return true;
-    }
-  }
-  return false;
-}
-
-Result<> ReplicaBackend::warm_up() {
+Result<> ReplicaBackend::warm_up(const std::function<void()>& sample_memory) {
   TOCSIN_ASSIGN_OR_RETURN(replica, acquire_replica(ReplicaUse::Restorable));
   replica.load_frame_tables();
   for (const MemoryMapping& mapping : read_memory_mappings(replica.get_task_ids().back())) {
     if (mapping.is_executable) profile_.code_ranges.emplace_back(mapping.start, mapping.end);
+    profile_.has_generated_code |= mapping.is_executable && mapping.path.empty();
   }
+  Duration start_cpu_time{};
+  for (const int task_id : replica.select_task_per_process())
+    start_cpu_time += read_process_cpu_time(replica.get_process_id(task_id));
+  sample_memory();
   const auto outcome = replay_probe(replica);
+  sample_memory();
   if (outcome) profile_.probe_cpu_time = outcome->cpu_time;
+  profile_.run_allowance =
+      get_run_allowance(profile_.probe_cpu_time, start_cpu_time, profile_.has_generated_code);
   return {};
 }
 

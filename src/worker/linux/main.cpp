@@ -2,8 +2,10 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
+#include "effects/linux/effect_hooks.h"
 #include "platform/child_process.h"
 #include "platform/clock.h"
+#include "platform/heap.h"
 #include "platform/linux/process/process_control.h"
 #include "platform/message_framing.h"
 #include "platform/random.h"
@@ -45,10 +47,18 @@ void serve_jobs(ReplicaPool& replicas, const worker_protocol::Setup& setup) {
       is_cpu_saturated() ? get_current_time() + kReplenishDelay : TimePoint();
   TimePoint deferral_deadline;
   worker_protocol::Report setup_report;
-  if (const Result<> status = setup.is_primary() ? backend.warm_up() : Result<>(); !status) {
-    setup_report.set_error(status.error().message);
-  }
-  if (setup.is_primary()) setup_report.set_replica_bytes(read_helper_memory(getpid()));
+  const auto sample_memory = [&] {
+    setup_report.set_replica_bytes(
+        std::max(setup_report.replica_bytes(), read_helper_memory(getpid())));
+  };
+  backend.set_run_allowance(Duration(setup.run_allowance_nanoseconds()));
+  const Result<> status = setup.is_primary() ? backend.warm_up(sample_memory) : Result<>();
+  if (!status) setup_report.set_error(status.error().message);
+  setup_report.set_run_allowance_nanoseconds(backend.get_profile().run_allowance.count());
+  const ReplayAudit& start_audit = replicas.get_start_audit();
+  setup_report.set_has_start_gap(start_audit.gap.has_value());
+  setup_report.mutable_unknown_paths()->Add(start_audit.unknown_paths.begin(),
+                                            start_audit.unknown_paths.end());
   // After a failure the next job starts a replica itself, and reports the error if it persists.
   auto replenish_pool = [&, is_prepared = !setup.is_primary()](int interrupt_descriptor) mutable {
     if (!replicas.replenish(interrupt_descriptor) || is_prepared ||
@@ -95,12 +105,16 @@ void serve_jobs(ReplicaPool& replicas, const worker_protocol::Setup& setup) {
 Result<> run_worker() {
   raise_descriptor_limit();
   maximize_oom_score();
+  request_short_time_slice();
   TOCSIN_ASSIGN_OR_RETURN(spec, receive_replica_spec(kChannelDescriptor));
   TOCSIN_ASSIGN_OR_RETURN(setup, receive_worker_setup(kChannelDescriptor));
   if (setup.is_background()) set_thread_priority(CpuPriority::Background);
+  prepare_effect_replicas(spec);
   const ReplicaPoolOptions options{.warm_count = 1 + setup.spare_count(),
                                    .has_spare = setup.is_primary(),
+                                   .audits_start = true,
                                    .confine_caller = true};
+  release_free_heap();  // Each process that is forked from here on would keep those pages.
   TOCSIN_ASSIGN_OR_RETURN(replicas, ReplicaPool::create(std::move(spec), options));
   serve_jobs(*replicas, setup);
   return {};

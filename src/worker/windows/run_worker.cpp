@@ -9,7 +9,7 @@
 namespace tocsin {
 namespace {
 
-// A proof, the trial of its execution filter, and a spare.
+// A proof, its audit, and the trial of its execution filter.
 constexpr std::size_t kPrimaryWarmCount = 5;
 // Starting replicas costs more CPU than a check, so it waits while an alert is saved and flooded.
 constexpr Duration kReplenishDelay = std::chrono::milliseconds(100);
@@ -21,10 +21,13 @@ Result<> serve_jobs(const HelperContext& context) {
   TOCSIN_ASSIGN_OR_RETURN(
       replicas, ReplicaPool::create(std::move(source.spec), std::move(source.make_confinement),
                                     setup.is_primary() ? kPrimaryWarmCount : 2));
-  if (setup.is_primary()) TOCSIN_RETURN_IF_ERROR(replicas->acquire());
-  send_worker_report(channel, {});
-
   ReplicaBackend backend(*replicas);
+  TOCSIN_ASSIGN_OR_RETURN(start, setup.is_primary() ? backend.audit_start() : ReplayAudit());
+  worker_protocol::Report setup_report;
+  setup_report.set_has_start_gap(start.gap.has_value());
+  setup_report.mutable_unknown_paths()->Add(start.unknown_paths.begin(), start.unknown_paths.end());
+  send_worker_report(channel, setup_report);
+
   JobRunner runner(backend, setup, /*search_path=*/"", [&](worker_protocol::Report report) {
     report.set_replica_error(backend.get_replica_error());
     send_worker_report(channel, report);

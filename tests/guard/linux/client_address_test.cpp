@@ -117,37 +117,18 @@ class NetworkNamespaceTest : public GuardFixture {
         ip address add 10.9.0.1/24 dev host; ip address add 10.9.0.3/24 dev host
         ip address add fd09::1/64 dev host nodad
         nsenter --net={0} sh -ec 'ip link set client up; ip address add 10.9.0.2/24 dev client
-                                  ip address add fd09::2/64 dev client nodad'
-        ip rule add from 127.0.0.0/8 iif lo table 100
-        ip route add local 0.0.0.0/0 dev lo table 100
-        ip -6 rule add from ::1/128 iif lo table 100
-        ip -6 route add local ::/0 dev lo table 100)",
+                                  ip address add fd09::2/64 dev client nodad')",
                            fmt::format("/proc/{}/fd/{}", getpid(), client_namespace_.get())));
   }
 
   FileDescriptor client_namespace_;
 };
 
-TEST_F(NetworkNamespaceTest, shows_a_tcp_service_the_remote_address_when_transparent) {
-  for (const auto& [server, loopback, expected] :
-       {std::array{"10.9.0.1", "127.0.0.1", "10.9.0.2"}, std::array{"fd09::1", "::1", "fd09::2"}}) {
-    settings_.client_address = ClientAddressMode::Transparent;
-    settings_.listen = {"::", 7000};
-    backend_ = {loopback, 7001};
-    run_in_namespaces([&, server = server, expected = expected] {
-      start_guard();
-      SocketAddress peer;
-      TestConnection{connect_remote_client(server), accept_from_guard(&peer)}.exchange_messages();
-      EXPECT_EQ(peer.address().to_string(), expected);
-    });
-  }
-}
-
-TEST_F(NetworkNamespaceTest, preserves_both_addresses_of_a_transparent_udp_flow) {
+TEST_F(NetworkNamespaceTest, replies_from_the_address_that_a_udp_client_has_used) {
   for (const char* wildcard : {"0.0.0.0", "::"}) {
     settings_.protocol = Protocol::Udp;
     settings_.framing = Framing::Datagram;
-    settings_.client_address = ClientAddressMode::Transparent;
+    settings_.allow = {require_value(parse_ip_network("10.9.0.2/32"))};
     settings_.listen = {wildcard, 7000};
     backend_ = {"127.0.0.1", 7001};
     run_in_namespaces([&] {
@@ -155,9 +136,7 @@ TEST_F(NetworkNamespaceTest, preserves_both_addresses_of_a_transparent_udp_flow)
       // A connected socket receives the reply only if it comes from this secondary address.
       TestSocket client = connect_remote_client("10.9.0.3");
       client.send_bytes("request");
-      SocketAddress peer;
-      EXPECT_EQ(echo_datagram(&peer), "request");
-      EXPECT_EQ(peer.address().to_string(), "10.9.0.2");
+      EXPECT_EQ(echo_datagram(), "request");
       EXPECT_EQ(client.receive_datagram(), "request");
     });
   }

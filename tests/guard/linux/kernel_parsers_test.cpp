@@ -4,10 +4,10 @@
 #include <random>
 #include <thread>
 
-#include "guard/kernel/linux/flow_key.h"
 #include "guard/kernel/linux/queue_message.h"
 #include "guard/kernel/linux/screened_stream.h"
 #include "guard/kernel/linux/session_assembly.h"
+#include "network_hooks/linux/flow_key.h"
 
 namespace tocsin {
 namespace {

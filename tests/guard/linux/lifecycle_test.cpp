@@ -4,9 +4,9 @@
 #include <csignal>
 
 #include "filter/filter.h"
-#include "guard/screening/skip_policy.h"
 #include "platform/child_process.h"
 #include "platform/proxy_confinement.h"
+#include "screening/policy/screening_policy.h"
 #include "tests/guard/guard_fixture.h"
 
 namespace tocsin {
@@ -129,7 +129,7 @@ TEST_F(LifecycleTest, repeats_a_screening_request_for_the_next_agent) {
 TEST_F(LifecycleTest, holds_input_under_the_screen_policy_while_no_agent_runs) {
   const ChildProcess process = spawn_detached_guard();
   settings_.gate_policy = GatePolicy::Screen;
-  settings_.hold_timeout = 2 * SkipPolicy::kMinOutageDuration;
+  settings_.hold_timeout = 2 * ScreeningPolicy::kMinOutageDuration;
   start_guard();
   close_gate();
   guard_.reset();

@@ -2,7 +2,7 @@
 #include <csignal>
 #include <set>
 
-#include "guard/proxy/source_port_pool.h"
+#include "guard/proxy/flow_socket.h"
 #include "platform/child_process.h"
 #include "platform/socket_option.h"
 #include "tests/guard/guard_fixture.h"
@@ -129,20 +129,16 @@ TEST_F(ListenerIsolationTest, gives_each_new_client_a_source_port_that_no_other_
   }
 }
 
-TEST(SourcePortPoolTest, keeps_a_port_for_its_client_while_another_address_exhausts_the_ports) {
-  const asio::ip::address_v4 source(0x7f400000 | getpid());
-  SourcePortPool pool;
-  const auto use_port = [&](const SocketAddress& client) {
-    const std::uint16_t port =
-        get_local_address(require_value(pool.open_socket(client, source, false)).get()).port();
-    pool.release_port(client, port);
-    return port;
+TEST(FlowSocketTest, keeps_an_endpoint_for_its_client_although_more_clients_than_ports_follow) {
+  const SocketAddress backend(asio::ip::address_v4::loopback(), 7000);
+  const auto find_endpoint = [&](const SocketAddress& client) {
+    return get_local_address(require_value(open_flow_socket(client, backend)).get());
   };
   const SocketAddress subscriber(asio::ip::make_address("192.0.2.1"), 1);
-  const std::uint16_t subscriber_port = use_port(subscriber);
-  for (std::uint16_t port = 1; port != 0; ++port)
-    ASSERT_NE(use_port({asio::ip::make_address("192.0.2.2"), port}), subscriber_port);
-  EXPECT_EQ(use_port(subscriber), subscriber_port);
+  const SocketAddress subscriber_endpoint = find_endpoint(subscriber);
+  for (std::uint32_t index = 0; index < 65536; ++index)
+    ASSERT_NE(find_endpoint({asio::ip::address_v4(0xc6120000 + index), 1}), subscriber_endpoint);
+  EXPECT_EQ(find_endpoint(subscriber), subscriber_endpoint);
 }
 
 TEST_F(ListenerIsolationTest, relays_or_counts_every_reply_of_a_burst) {

@@ -5,38 +5,30 @@ else share them. All traffic stays on loopback in a private network namespace.
 """
 
 import argparse
-import asyncio
 import contextlib
 import os
-import random
 import resource
-import struct
 import subprocess
 import sys
 import tempfile
 import threading
-import time
 import traceback
 from collections import Counter
-from collections.abc import Callable, Iterator
-from concurrent.futures import ProcessPoolExecutor
+from collections.abc import Callable
 from pathlib import Path
 
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.getcwd())
 from benchmarks.protected_load.phases import BENIGN_SOURCES, Benchmark  # noqa: E402
-from harness.cluster import Cluster, Host, list_descendant_pids, wait_until  # noqa: E402
+from harness.cluster import Cluster, list_descendant_pids, wait_until  # noqa: E402
 from toys import load_all_toys  # noqa: E402
 
 HOST_CPU_COUNT = 4
-SESSION_TIMEOUT_SECONDS = 5
 NAMESPACE_VARIABLE = "LOAD_SCRIPT_IN_NAMESPACE"
 ALL_CPUS = sorted(os.sched_getaffinity(0))
-HOST_CPUS, CLIENT_CPUS = ALL_CPUS[-HOST_CPU_COUNT:], ALL_CPUS[:-HOST_CPU_COUNT] or ALL_CPUS
+HOST_CPUS = ALL_CPUS[-HOST_CPU_COUNT:]
 
-REQUESTS_PER_SESSION = 6
 # Returns (request, expected_reply) for a request index.
-ExchangeBuilder = Callable[[int], tuple[bytes, bytes]]
 
 
 def run_script(
@@ -103,151 +95,6 @@ def split_failures(errors: dict[str, int]) -> tuple[int, int]:
     """Return (ended_count, timeout_count): sessions that were reset or closed, and those that only waited."""
     timeout_count = errors.get("timeout", 0)
     return sum(errors.values()) - timeout_count, timeout_count
-
-
-def compile_service(directory: Path, name: str, source: str, *flags: str) -> Path:
-    subprocess.run(
-        [
-            "gcc",
-            "-O2",
-            "-pthread",
-            "-fno-stack-protector",
-            "-U_FORTIFY_SOURCE",
-            "-w",
-            *flags,
-            "-o",
-            directory / name,
-            "-x",
-            "c",
-            "-",
-        ],
-        input=source,
-        text=True,
-        check=True,
-    )
-    return directory / name
-
-
-@contextlib.contextmanager
-def start_host(directory: Path, executable: Path, **settings: object) -> Iterator[Host]:
-    with contextlib.closing(Cluster(directory / "fleet", 1)) as cluster:
-        host = cluster.hosts[0]
-        host.add_service(
-            name=executable.name,
-            listen=host.listen,
-            command=[str(executable), "{port}"],
-            **settings,
-        )
-        os.sched_setaffinity(0, HOST_CPUS)
-        host.start()
-        os.sched_setaffinity(0, CLIENT_CPUS)
-        host.wait_until_serving()
-        wait_until(lambda: host.get_service_status()["can_verify"])
-        yield host
-
-
-async def run_session(
-    port: int,
-    source_address: str,
-    exchanges: list[tuple[bytes, bytes]],
-    timeout: float = SESSION_TIMEOUT_SECONDS,
-) -> str:
-    """Run `exchanges` on a new connection; return "correct", "timeout", "ended" or "wrong reply"."""
-    writer = None
-    try:
-        async with asyncio.timeout(timeout):
-            reader, writer = await asyncio.open_connection(
-                "127.0.0.1", port, local_addr=(source_address, 0)
-            )
-            for request, expected_reply in exchanges:
-                writer.write(request)
-                if await reader.readexactly(len(expected_reply)) != expected_reply:
-                    return "wrong reply"
-            return "correct"
-    except TimeoutError:
-        return "timeout"
-    except (ConnectionError, asyncio.IncompleteReadError):
-        return "ended"
-    finally:
-        if writer is not None:
-            writer.close()
-
-
-async def send_sessions(
-    port: int, rate: float, sessions: list[list[tuple[bytes, bytes]]], source_addresses: list[str]
-) -> list[tuple[str, float]]:
-    """Send open-loop Poisson arrivals; return (outcome, latency in seconds) for each session."""
-    generator, next_time, tasks = random.Random(1), time.monotonic(), []
-
-    async def measure_session(index: int, start_time: float) -> tuple[str, float]:
-        outcome = await run_session(
-            port, source_addresses[index % len(source_addresses)], sessions[index]
-        )
-        return outcome, time.monotonic() - start_time
-
-    for index in range(len(sessions)):
-        next_time += generator.expovariate(rate)
-        await asyncio.sleep(next_time - time.monotonic())
-        tasks.append(asyncio.create_task(measure_session(index, next_time)))
-    return await asyncio.gather(*tasks)
-
-
-def measure_load(
-    phase: str, port: int, rate: float, seconds: float, build_exchange: ExchangeBuilder
-) -> Counter[str]:
-    """Print one row, and return the count of each kind of failure."""
-    sessions = [
-        [
-            build_exchange(index * REQUESTS_PER_SESSION + offset)
-            for offset in range(REQUESTS_PER_SESSION)
-        ]
-        for index in range(int(rate * seconds))
-    ]
-    meter = CpuMeter(seconds)
-    results = asyncio.run(
-        send_sessions(port, rate, sessions, [f"127.1.0.{index}" for index in range(1, 51)])
-    )
-    errors = Counter(outcome for outcome, _ in results if outcome != "correct")
-    latencies_ms = sorted(1000 * latency for _, latency in results)
-    print(
-        f"{phase}: rate={rate} session_count={len(results)} errors={dict(errors)} "
-        f"median_ms={latencies_ms[len(results) // 2]:.1f} max_ms={latencies_ms[-1]:.0f} "
-        f"busy_cpu_count={meter.get_busy_cpu_count()} load_average={os.getloadavg()[0]:.1f}",
-        flush=True,
-    )
-    return errors
-
-
-def check_load_after_alert(
-    host: Host, trigger: bytes, rate: float, seconds: float, build_exchange: ExchangeBuilder
-) -> tuple[bool, str]:
-    """G1: a host that served 4 * rate before its alert fails no session at `rate` after it."""
-    if errors := measure_load("before the alert", host.port, 4 * rate, 2, build_exchange):
-        raise RuntimeError(f"rate={rate} exceeds a quarter of the peak: errors={dict(errors)}")
-    asyncio.run(run_session(host.port, "127.3.0.1", [(trigger, b"\0")], timeout=1))
-    host.wait_for_filter_count(1)
-    time.sleep(3)  # The derivation of the filter is not part of the measurement.
-    host.wait_until_serving()
-    errors = measure_load("after the alert", host.port, rate, seconds, build_exchange)
-    status = host.get_status()
-    print(
-        "filters:",
-        [
-            (entry["type"], entry.get("coverage_gap", "covered"))
-            for entry in host.query("filter", "list")
-        ],
-    )
-    print(
-        "verifier jobs:",
-        status["services"][0]["sandbox_jobs"]["screening"],
-        "warnings:",
-        status["warnings"],
-    )
-    ended_count, timeout_count = split_failures(errors)
-    return not errors, (
-        f"expected 0 failed benign sessions of {int(rate * seconds)}; "
-        f"actual ended_count={ended_count} timeout_count={timeout_count}"
-    )
 
 
 def read_process_cpu_seconds(agent_pid: int) -> Counter[str]:
@@ -361,169 +208,4 @@ def check_shared_address_flood(
         f"toy={toy_name}: expected 0 failed benign sessions of {report['session_count']} and no restart; actual "
         f"ended_count={ended_count} timeout_count={timeout_count} live_hit_count={hit_count} "
         f"is_harmed={report['is_harmed']}"
-    )
-
-
-# A threaded server for fixed-size records. The including source defines handle_record.
-RECORD_SERVER_SOURCE = r"""
-#define _GNU_SOURCE
-#include <netinet/in.h>
-#include <pthread.h>
-#include <signal.h>
-#include <spawn.h>
-#include <stdint.h>
-#include <stdlib.h>
-#include <string.h>
-#include <sys/wait.h>
-#include <unistd.h>
-
-/* A record is a length byte and 127 payload bytes. The reply is a 4-byte result. */
-enum { RECORD_BYTES = 128 };
-static uint32_t handle_record(const unsigned char* payload, size_t length);
-
-static void* serve_client(void* argument) {
-  const int connection = (intptr_t)argument;
-  unsigned char record[RECORD_BYTES];
-  while (recv(connection, record, sizeof record, MSG_WAITALL) == sizeof record) {
-    const uint32_t result = handle_record(record + 1, record[0] % RECORD_BYTES);
-    send(connection, &result, sizeof result, MSG_NOSIGNAL);
-  }
-  close(connection);
-  return NULL;
-}
-
-int main(int argument_count, char** arguments) {
-  const struct sockaddr_in address = {AF_INET, htons(atoi(arguments[1])), {htonl(INADDR_LOOPBACK)}};
-  const int listener = socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), enabled = 1;
-  setsockopt(listener, SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof enabled);
-  if (bind(listener, (const void*)&address, sizeof address) || listen(listener, 1024)) return 1;
-  for (pthread_t thread;;) {
-    const intptr_t connection = accept4(listener, NULL, NULL, SOCK_CLOEXEC);
-    if (connection >= 0 && pthread_create(&thread, NULL, serve_client, (void*)connection) == 0)
-      pthread_detach(thread);
-  }
-}
-"""
-
-
-def encode_record(payload: bytes) -> bytes:
-    return bytes([len(payload)]) + payload.ljust(127, b"\0")
-
-
-MASKED_TOY_SOURCE = (
-    RECORD_SERVER_SOURCE
-    + r"""
-/* Planted bug: `length` can exceed the size of `buffer`. */
-__attribute__((noinline)) static uint32_t sum_bytes(const unsigned char* bytes, size_t length) {
-  unsigned char buffer[32];
-  if (PATCHED && length > sizeof buffer) return 0;
-  memcpy(buffer, bytes, length);
-  __asm__ volatile("" : : "r"(buffer) : "memory");
-  return buffer[0] + buffer[1];
-}
-
-/* The sum of the first two payload bytes, modulo 128, is the length of the data that follows them. */
-static uint32_t handle_record(const unsigned char* payload, size_t length) {
-  return sum_bytes(payload + 2, (payload[0] + payload[1]) % RECORD_BYTES % 125);
-}
-"""
-)
-SHARED_ADDRESS = "127.1.0.1"
-BENIGN_RATE = 100
-
-
-def build_masked_exchange(generator, length):
-    mask = generator.randrange(256)
-    # The bytes that reach the return address form a non-canonical address.
-    data = generator.randbytes(32) + bytes(byte | 1 for byte in generator.randbytes(93))
-    return encode_record(bytes([mask, (length - mask) % 256]) + data), struct.pack(
-        "<I", data[0] + data[1]
-    )
-
-
-def build_masked_session(generator, is_variant, request_count):
-    exchanges = [
-        build_masked_exchange(generator, generator.randint(2, 32))
-        for _ in range(request_count - is_variant)
-    ]
-    return exchanges + [build_masked_exchange(generator, generator.randint(64, 120))] * is_variant
-
-
-def run_clients(port, is_variant, rate, options, seed, start_time):
-    """Return the results of send_sessions and the number of busy host CPUs."""
-    generator = random.Random(seed)
-    sessions = [
-        build_masked_session(generator, is_variant, options.request_count)
-        for _ in range(rate * options.seconds)
-    ]
-    time.sleep(max(0, start_time - time.monotonic()))
-    meter = CpuMeter(options.seconds)
-    return (
-        asyncio.run(send_sessions(port, rate, sessions, [SHARED_ADDRESS])),
-        meter.get_busy_cpu_count(),
-    )
-
-
-def measure_flood(phase, port, variant_rate, options, seed):
-    with ProcessPoolExecutor(2) as pool:
-        start_time = time.monotonic() + 1
-        benign = pool.submit(run_clients, port, False, BENIGN_RATE, options, seed, start_time)
-        if variant_rate:
-            pool.submit(
-                run_clients, port, True, variant_rate, options, seed + 100, start_time
-            ).result()
-        results, busy_cpu_count = benign.result()
-    errors = Counter(outcome for outcome, _ in results if outcome != "correct")
-    ended_ms = sorted(round(1000 * latency) for outcome, latency in results if outcome == "ended")
-    print(
-        f"{phase}: session_count={len(results)} errors={dict(errors)} "
-        f"ended_within_1s_count={sum(value < 1000 for value in ended_ms)} "
-        f"{busy_cpu_count=} load_average={os.getloadavg()[0]:.1f}",
-        flush=True,
-    )
-    return errors
-
-
-def check_masked_flood(directory, options):
-    """G2 from one address, on a toy whose variants resemble its benign requests."""
-    variant_rate = 0 if options.control else options.variant_rate
-    with start_host(
-        directory, compile_service(directory, "summerd", MASKED_TOY_SOURCE, "-DPATCHED=0")
-    ) as host:
-        asyncio.run(
-            run_session(
-                host.port, "127.3.0.1", build_masked_session(random.Random(0), True, 1), timeout=1
-            )
-        )
-        wait_until(lambda: host.get_service_status()["covered_filter_count"] == 1)
-        host.wait_until_serving()
-        if measure_flood("after the alert, no flood", host.port, 0, options, 1):
-            raise RuntimeError("sessions failed before the flood")
-        errors = measure_flood("flood, protected", host.port, variant_rate, options, 2)
-        status = host.get_status()
-        service = status["services"][0]
-        print(
-            {
-                key: service["guard"][key]
-                for key in ("blocked_count", "shed_count", "unscreened_frame_count")
-            },
-            "warnings:",
-            status["warnings"],
-        )
-    patched = compile_service(directory, "summerd-patched", MASKED_TOY_SOURCE, "-DPATCHED=1")
-    with subprocess.Popen(
-        ["taskset", "-c", ",".join(map(str, HOST_CPUS)), patched, "7000"]
-    ) as process:
-        try:
-            probe = build_masked_session(random.Random(0), False, 1)
-            wait_until(lambda: asyncio.run(run_session(7000, SHARED_ADDRESS, probe)) == "correct")
-            if measure_flood("flood, patched toy without an agent", 7000, variant_rate, options, 2):
-                raise RuntimeError("the flood exceeds the host's capacity without an agent")
-        finally:
-            process.kill()
-    ended_count, timeout_count = split_failures(errors)
-    return not errors, (
-        f"expected 0 failed benign sessions of {BENIGN_RATE * options.seconds}; actual "
-        f"ended_count={ended_count} timeout_count={timeout_count} "
-        f"live_hit_count={service['execution_hit_count']}"
     )

@@ -1,8 +1,6 @@
 #include <fmt/format.h>
 #include <netinet/udp.h>
 
-#include <thread>
-
 #include "tests/network_hooks/linux/kernel_fixture.h"
 
 namespace tocsin {
@@ -49,9 +47,7 @@ TEST_F(KernelCapture, records_messages_and_replies_without_queueing_a_packet) {
   EXPECT_FALSE(session.is_answered || session.is_truncated || session.is_closed);
   EXPECT_EQ(find_session("second\n").session_id, session.session_id);
   EXPECT_EQ(get_status().counters.input_bytes, 13U);
-  // The eighth column is the number of packets that the queue has ever had.
-  EXPECT_EQ(split_words(require_value(read_file("/proc/net/netfilter/nfnetlink_queue")), " ").at(7),
-            "0");
+  EXPECT_EQ(count_queued_packets(), 0U);
 }
 
 TEST_F(KernelCapture, keeps_a_connection_that_predates_the_attachment) {
@@ -70,13 +66,28 @@ TEST_F(KernelCapture, keeps_a_connection_that_predates_the_attachment) {
   connection.exchange_messages();
 }
 
+TEST_F(KernelCapture, keeps_a_connection_that_is_active_during_the_attachment) {
+  start_service();
+  TestConnection connection = open_connection();
+  require_value(testbed_.hooks_->attach_service(kServiceId, attachment_.cgroup_directory));
+  // Without a process, the first scan finds no socket.
+  service_process_.reset();
+  std::ignore = require_value(hooks_->attach_service(attachment_));
+  connection.exchange_messages();
+  service_process_ = hold_socket(service_socket_);
+  attach_service();
+  connection.exchange_messages("after\n");
+  EXPECT_FALSE(find_session("after\n").messages.empty());
+}
+
 TEST_F(KernelCapture, equals_what_the_service_reads_from_large_and_small_packets) {
   settings_.listen.address = "::1";
   start_attached_service();
-  for (const char* mtu : {"65536", "1280"}) {
-    run_shell(fmt::format("ip link set lo mtu {}", mtu));
+  // The second gives merged packets, as GRO does, and the third single segments.
+  for (const char* options : {"mtu 65536", "mtu 1280", "gso_max_segs 1"}) {
+    run_shell(fmt::format("ip link set lo {}", options));
     TestConnection connection = open_connection();
-    const Bytes request = mtu + generate_text(100000);
+    const Bytes request = options + generate_text(100000);
     connection.exchange_messages(request);
     EXPECT_EQ(fmt::to_string(fmt::join(get_recent_sessions().at(0).messages, "")), request);
   }
@@ -171,9 +182,6 @@ TEST_F(KernelCapture, gives_a_later_port_its_listener_index) {
 TEST_F(KernelCapture, records_nothing_of_a_program_that_takes_over_the_port) {
   start_attached_service();
   open_connection().exchange_messages("own\n");
-  // The loader registers a started service's sockets without an acknowledgement. A takeover during
-  // that scan is a known issue.
-  std::this_thread::sleep_for(std::chrono::seconds(1));
   stop_service();
   service_socket_ =
       require_value(open_listener(Protocol::Tcp, *to_socket_address(settings_.listen)));

@@ -1,6 +1,7 @@
 #include <linux/capability.h>
 
 #include <csignal>
+#include <future>
 
 #include "platform/descriptor_transfer.h"
 #include "tests/network_hooks/linux/kernel_fixture.h"
@@ -12,13 +13,6 @@ using testing::HasSubstr;
 
 class KernelGate : public KernelFixture {
  protected:
-  // The gate is closed. Returns once the input is in the queue.
-  void send_held_input(TestSocket& client, ByteView input = "held\n") {
-    const std::uint64_t held_count = get_status().counters.held_count;
-    client.send_bytes(input);
-    wait_for_counter(&GuardCounters::held_count, held_count + 1);
-  }
-
   // The gate is closed.
   void expect_connection_waits_for_gate(const std::string& source_address = "") {
     const std::uint64_t held_count = get_status().counters.held_count;
@@ -38,9 +32,8 @@ class KernelGate : public KernelFixture {
     EXPECT_EQ(get_status().counters.backstop_drop_count, 0U);
   }
 
-  void kill_guard() {
-    kill(guard_->get_guard_pid().value(), SIGKILL);
-    run_until([&] { return !guard_losses_.empty() && guard_->is_connected(); });
+  void restart_guard() {
+    kill_guard();
     await_guard();
   }
 };
@@ -212,13 +205,25 @@ TEST_F(KernelGate, keeps_held_datagrams_in_order_across_a_restart_of_the_guard) 
   };
   for (int number = 0; number < kCount; ++number) client.send_bytes(make_datagram(number));
   wait_for_counter(&GuardCounters::held_count, kCount);
-  kill_guard();
+  restart_guard();
   wait_for_counter(&GuardCounters::held_count, kCount);
   EXPECT_FALSE(has_service_input());
   open_gate();
   for (int number = 0; number < kCount; ++number)
     ASSERT_EQ(receive_datagram(), make_datagram(number));
   EXPECT_FALSE(has_service_input());
+}
+
+TEST_F(KernelGate, keeps_more_held_input_than_the_queues_socket_across_a_restart_of_the_guard) {
+  use_udp();
+  start_attached_service();
+  close_gate();
+  TestSocket client = connect_client();
+  constexpr int kCount = 350;
+  for (int number = 0; number < kCount; ++number) send_held_input(client, Bytes(60000, 'x'));
+  restart_guard();
+  wait_for_counter(&GuardCounters::held_count, kCount);
+  EXPECT_EQ(read_queue_counter(QueueColumn::SocketDropCount), 0U);
 }
 
 TEST_F(KernelGate, holds_ports_that_open_later_in_a_new_cgroup) {
@@ -255,6 +260,88 @@ TEST_F(KernelGate, holds_input_for_an_activated_socket) {
   open_gate();
   EXPECT_EQ(connection.service.receive_bytes(5), "held\n");
   EXPECT_FALSE(find_session("held\n").messages.empty());
+}
+
+TEST_F(KernelGate, holds_input_for_a_reserved_address_without_a_process_or_a_loader) {
+  attachment_.activated_ports = {{IPPROTO_TCP, {}, kPort}};
+  require_value(testbed_.hooks_->attach_service(kServiceId, attachment_.cgroup_directory));
+  std::ignore = require_value(hooks_->attach_service(attachment_));
+  hooks_.reset();
+  service_socket_ = require_value(open_listener(Protocol::Tcp, *to_socket_address({"::", kPort})));
+  TestSocket client = connect_client();
+  const CaptureRings rings = map_service_memory();
+  ASSERT_TRUE(wait_until(
+      [&] { return load_shared(rings.get_control().counters.backstop_drop_count) > 0; }));
+  EXPECT_FALSE(has_service_input());
+  load_hooks();
+  attach_service();
+  TestConnection connection{std::move(client), accept_from_guard()};
+  connection.exchange_messages("captured\n");
+  EXPECT_FALSE(find_session("captured\n").messages.empty());
+  // The reservation ends with the attachment that names it.
+  attachment_.activated_ports.clear();
+  connect_guard();
+  close_gate();
+  service_socket_.reset();
+  service_socket_ = require_value(open_listener(Protocol::Tcp, *to_socket_address({"::", kPort})));
+  open_connection().exchange_messages();
+}
+
+TEST_F(KernelGate, requests_the_start_of_an_idle_service_whose_activating_input_waits) {
+  use_udp();
+  const auto request_count = std::make_shared<std::atomic<int>>();
+  attachment_.activated_ports = {
+      {IPPROTO_UDP, {0, 0, htonl(0xffff), htonl(INADDR_LOOPBACK)}, kPort}};
+  attachment_.on_activation = [request_count] { ++*request_count; };
+  attach_service();
+  service_socket_ =
+      require_value(open_listener(Protocol::Udp, *to_socket_address(settings_.listen)));
+  add_exact_filter({"EXPLOIT\n"});
+  guard_->set_backend(settings_.name, std::nullopt);
+  TestSocket client = connect_client();
+  send_held_input(client);
+  run_until([&] { return *request_count >= 2; });
+  EXPECT_FALSE(has_service_input());
+  report_service_start();
+  EXPECT_EQ(receive_datagram(), "held\n");
+}
+
+TEST_F(KernelGate, holds_no_client_of_a_program_that_takes_over_the_port) {
+  start_attached_service();
+  close_gate();
+  get_status();
+  Duration scan_duration{};
+  for (int count = 0; count < 200; ++count) {
+    stop_service();
+    start_service();
+    // The takeovers fall on all phases of the loader's scan.
+    auto scan = std::async(std::launch::async, [&] {
+      const TimePoint start_time = get_current_time();
+      std::ignore = require_value(hooks_->attach_service(attachment_));
+      return get_current_time() - start_time;
+    });
+    std::this_thread::sleep_for(scan_duration * (count % 25) / 25);
+    stop_service();
+    const Endpoint endpoint{count % 4 < 2 ? "127.0.0.1" : "0.0.0.0", kPort};
+    service_socket_ = require_value(open_listener(Protocol::Tcp, *to_socket_address(endpoint)));
+    scan_duration = scan.get();
+    const std::uint64_t packet_count = count_queued_packets();
+    open_connection().exchange_messages();
+    ASSERT_EQ(count_queued_packets(), packet_count);
+  }
+}
+
+TEST_F(KernelGate, holds_new_connections_while_a_killed_service_restarts) {
+  start_attached_service();
+  service_socket_.reset();
+  service_process_.reset();  // By SIGKILL.
+  guard_->set_backend(settings_.name, std::nullopt);
+  get_status();
+  TestSocket client = connect_client();
+  wait_for_status([](const auto& status) { return status.waiting_session_count == 1; });
+  start_service();
+  report_service_start();
+  TestConnection{std::move(client), accept_from_guard()}.exchange_messages();
 }
 
 TEST_F(KernelGate, follows_the_service_into_its_own_network_namespace) {
@@ -354,23 +441,6 @@ TEST_F(KernelGate, holds_no_connection_of_a_program_that_takes_over_after_a_cras
   EXPECT_LT(get_current_time() - start_time, std::chrono::seconds(25));  // The hold lasts 30 s.
 }
 
-TEST_F(KernelGate, counts_the_held_packets_that_the_kernel_discards) {
-  use_udp();
-  start_attached_service();
-  run_shell(
-      "nft 'add table ip other; add chain ip other input { type filter hook input priority 0; }'");
-  close_gate();
-  TestSocket client = connect_client();
-  send_held_input(client);
-  run_shell("nft flush ruleset");
-  open_gate();
-  wait_for_counter(&GuardCounters::queue_overflow_count);
-  close_gate();
-  send_held_input(client);
-  hooks_.reset();
-  wait_for_counter(&GuardCounters::queue_overflow_count, 2);
-}
-
 TEST_F(KernelGate, reports_a_loader_that_has_stopped_reading) {
   start_attached_service();
   // The test relays one start, and then plays a paused loader.
@@ -396,7 +466,8 @@ TEST_F(KernelGate, reports_a_loader_that_has_stopped_reading) {
     return status.listen_error.starts_with("the loader has read nothing");
   });
   wait_for_status([&](const auto& status) {
-    std::ignore = receive_some(guard.get(), buffer);
+    if (const auto length = receive_some(guard.get(), buffer))
+      std::ignore = send_some(loader.get(), {buffer.data(), *length});
     return status.listen_error.empty();
   });
 }
@@ -427,7 +498,7 @@ TEST_F(KernelGate, bounds_a_flood_and_keeps_room_for_other_clients) {
 
 TEST_F(KernelGate, reports_detached_hooks_and_an_ended_loader) {
   start_attached_service();
-  const Path link = testbed_.pin_directory_ / "network_links/filter_input";
+  const Path link = get_layout_directory(testbed_.pin_directory_) / kLinkDirectory / "filter_input";
   ASSERT_EQ(bpf_link_detach(FileDescriptor(bpf_obj_get(link.c_str())).get()), 0);
   wait_for_status([](const auto& status) { return !status.listen_error.empty(); });
   EXPECT_THAT(get_status().listen_error, HasSubstr("detached from cgroup"));
@@ -462,6 +533,67 @@ TEST_F(KernelGate, leaves_the_guard_of_a_root_agent_unable_to_change_the_firewal
   EXPECT_EQ(capabilities & CAP_TO_MASK(CAP_NET_ADMIN), 0U);
   close_gate();
   expect_connection_waits_for_gate();
+}
+
+TEST_F(KernelGate, keeps_enforcing_during_an_upgrade_from_another_layout) {
+  start_attached_service();
+  TestConnection connection = open_connection();
+  close_gate();
+  get_status();
+  hooks_.reset();
+  // The running hooks become those of another version, which has a map of another value size.
+  const Path other_directory = testbed_.pin_directory_ / "network_0";
+  std::filesystem::rename(get_layout_directory(testbed_.pin_directory_), other_directory);
+  std::filesystem::remove(other_directory / "network_selectors");
+  const FileDescriptor map(bpf_map_create(BPF_MAP_TYPE_HASH, "other", 32, 16, 1, nullptr));
+  ASSERT_EQ(bpf_obj_pin(map.get(), (other_directory / "network_selectors").c_str()), 0);
+  const auto expect_dropped_input = [&](ByteView input) {
+    connection.client.send_bytes(input);
+    EXPECT_FALSE(wait_until_readable(connection.service.get_descriptor(), {}));
+  };
+  const int is_enabled = 1;
+  setsockopt(connection.client.get_descriptor(), IPPROTO_TCP, TCP_NODELAY, &is_enabled,
+             sizeof(int));
+  expect_dropped_input("before\n");
+  load_hooks();
+  expect_dropped_input("loaded\n");
+  std::ignore = require_value(hooks_->attach_service(attachment_));
+  EXPECT_FALSE(std::filesystem::exists(other_directory));
+  expect_dropped_input("attached\n");
+  connect_guard();
+  open_gate();
+  EXPECT_EQ(connection.service.receive_bytes(23), "before\nloaded\nattached\n");
+  close_gate();
+  expect_connection_waits_for_gate();
+}
+
+TEST_F(KernelGate, refuses_to_load_below_an_exclusive_program_and_leaves_it_attached) {
+  hooks_.reset();
+  NetworkHooks::unload(testbed_.pin_directory_);
+  const std::array<bpf_insn, 2> instructions = {
+      {{.code = BPF_ALU64 | BPF_MOV | BPF_K, .imm = 1}, {.code = BPF_JMP | BPF_EXIT}}};
+  const FileDescriptor program(bpf_prog_load(BPF_PROG_TYPE_CGROUP_SKB, "foreign", "GPL",
+                                             instructions.data(), instructions.size(), nullptr));
+  const FileDescriptor cgroup(open(testbed_.cgroup_root_.c_str(), O_RDONLY | O_CLOEXEC));
+  const auto detach_program = [&] {
+    return bpf_prog_detach2(program.get(), cgroup.get(), BPF_CGROUP_INET_INGRESS);
+  };
+  ASSERT_EQ(bpf_prog_attach(program.get(), cgroup.get(), BPF_CGROUP_INET_INGRESS, 0), 0);
+  const auto hooks = NetworkHooks::load(testbed_.pin_directory_, testbed_.cgroup_root_);
+  ASSERT_FALSE(hooks);
+  EXPECT_THAT(hooks.error().message, HasSubstr("exclusive program"));
+  NetworkHooks::unload(testbed_.pin_directory_);
+  ASSERT_EQ(detach_program(), 0);
+  // One that comes later cannot displace the hooks, on their cgroup or below it.
+  load_hooks();
+  EXPECT_NE(bpf_prog_attach(program.get(), cgroup.get(), BPF_CGROUP_INET_INGRESS, 0), 0);
+  start_attached_service();
+  const FileDescriptor child(open(attachment_.cgroup_directory.c_str(), O_RDONLY | O_CLOEXEC));
+  ASSERT_EQ(bpf_prog_attach(program.get(), child.get(), BPF_CGROUP_INET_INGRESS, 0), 0);
+  close_gate();
+  expect_connection_waits_for_gate();
+  open_connection().exchange_messages("captured\n");
+  EXPECT_FALSE(find_session("captured\n").messages.empty());
 }
 
 TEST_F(KernelGate, coexists_with_the_hooks_of_another_loader) {

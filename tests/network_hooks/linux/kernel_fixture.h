@@ -7,7 +7,12 @@
 #include <netinet/tcp.h>
 #include <sys/wait.h>
 
+#include <atomic>
+#include <mutex>
+
+#include "guard/kernel/linux/capture_rings.h"
 #include "network_hooks/linux/network_hooks.h"
+#include "network_hooks/linux/pin_layout.h"
 #include "platform/clock.h"
 #include "tests/guard/guard_fixture.h"
 #include "tests/process_hooks/linux/hook_environment.h"
@@ -38,6 +43,8 @@ class SegmentSender {
     }
     set_option(TCP_REPAIR, -1);  // Without a window probe.
   }
+
+  [[nodiscard]] int get_descriptor() const { return socket_.get(); }
 
   // `offset` counts from the client's next byte. TCP discards a segment that is not is_valid.
   void send_segment(std::uint32_t offset, ByteView payload, bool is_valid = true,
@@ -80,6 +87,28 @@ class SegmentSender {
   std::uint16_t service_port_;
   std::uint32_t sequence_ = 0;
   std::uint32_t acknowledgement_ = 0;
+};
+
+// Plays systemd, which keeps the loader's descriptors.
+struct TestDescriptorStore final : DescriptorStore {
+  FileDescriptor take_descriptor(const std::string& name) override {
+    const std::scoped_lock lock(mutex);
+    return FileDescriptor(descriptors.contains(name) ? duplicate_descriptor(descriptors[name].get())
+                                                     : -1);
+  }
+  void add_descriptor(const std::string& name, int descriptor) override {
+    const std::scoped_lock lock(mutex);
+    descriptors[name] = FileDescriptor(duplicate_descriptor(descriptor));
+  }
+  void remove_descriptor(const std::string& name) override {
+    const std::scoped_lock lock(mutex);
+    if (!is_loader_killed) descriptors.erase(name);
+  }
+  static int duplicate_descriptor(int descriptor) { return fcntl(descriptor, F_DUPFD_CLOEXEC, 0); }
+
+  std::mutex mutex;
+  std::map<std::string, FileDescriptor> descriptors;
+  std::atomic<bool> is_loader_killed = false;
 };
 
 // The real hooks and a real guard without capabilities, in a new network namespace and cgroup. The
@@ -148,7 +177,20 @@ class KernelFixture : public GuardFixture {
   }
 
   void load_hooks() {
-    hooks_ = require_value(NetworkHooks::load(testbed_.pin_directory_, testbed_.cgroup_root_));
+    hooks_ =
+        require_value(NetworkHooks::load(testbed_.pin_directory_, testbed_.cgroup_root_, store_));
+  }
+
+  // Unlike hooks_.reset(), which is a stop of its unit, it leaves the descriptors in the store.
+  void kill_loader() {
+    store_->is_loader_killed = true;
+    hooks_.reset();
+    store_->is_loader_killed = false;
+  }
+
+  void kill_guard() {
+    kill(guard_->get_guard_pid().value(), SIGKILL);
+    run_until([&] { return !guard_losses_.empty() && guard_->is_connected(); });
   }
 
   void use_udp() {
@@ -161,6 +203,7 @@ class KernelFixture : public GuardFixture {
     service_process_ = hold_socket(service_socket_);
   }
 
+  // The listener's last holder is the test, so the service does not count as killed.
   void stop_service() {
     service_process_.reset();
     service_socket_.reset();
@@ -203,6 +246,13 @@ class KernelFixture : public GuardFixture {
     wait_for_status([&](const auto& status) { return status.counters.*counter >= min_count; });
   }
 
+  // The gate is closed. Returns once the input is in the queue.
+  void send_held_input(TestSocket& client, ByteView input = "held\n") {
+    const std::uint64_t held_count = get_status().counters.held_count;
+    client.send_bytes(input);
+    wait_for_counter(&GuardCounters::held_count, held_count + 1);
+  }
+
   // A process of the service dies of SIGSEGV.
   void crash_process() {
     ChildProcess process = HookTestbed::start_in_cgroup(
@@ -228,9 +278,42 @@ class KernelFixture : public GuardFixture {
     return wait_until_readable(service_socket_.get(), {});
   }
 
+  static void expect_blocked(TestConnection& connection, ByteView input) {
+    connection.client.send_bytes(input);
+    EXPECT_EQ(connection.service.receive_until_end(), "<reset>");
+    EXPECT_EQ(connection.client.receive_until_end(), "<reset>");
+  }
+
+  enum class QueueColumn : std::uint8_t { QueueDropCount = 5, SocketDropCount, PacketCount };
+
+  // Of the first queue, since its creation.
+  static std::uint64_t read_queue_counter(QueueColumn column) {
+    const Bytes table = require_value(read_file("/proc/net/netfilter/nfnetlink_queue"));
+    return std::stoull(std::string(split_words(table, " ").at(static_cast<std::size_t>(column))));
+  }
+  static std::uint64_t count_queued_packets() {
+    return read_queue_counter(QueueColumn::PacketCount);
+  }
+
+  void pause_guard() const {
+    const int guard_id = guard_->get_guard_pid().value();
+    kill(guard_id, SIGSTOP);
+    siginfo_t information{};
+    ASSERT_EQ(waitid(P_PID, guard_id, &information, WSTOPPED), 0);
+  }
+  void resume_guard() const { kill(guard_->get_guard_pid().value(), SIGCONT); }
+
+  [[nodiscard]] CaptureRings map_service_memory() const {
+    const Path path = get_layout_directory(testbed_.pin_directory_) / kMemoryDirectory /
+                      std::to_string(kServiceId);
+    return require_value(CaptureRings::map_file(FileDescriptor(bpf_obj_get(path.c_str())),
+                                                attachment_.capture_bytes / kBlockDataBytes));
+  }
+
   HookTestbed testbed_;
   Path original_cgroup_;
   NetworkAttachment attachment_;
+  std::shared_ptr<TestDescriptorStore> store_ = std::make_shared<TestDescriptorStore>();
   std::unique_ptr<NetworkHooks> hooks_;
   std::optional<ChildProcess> service_process_;
 };

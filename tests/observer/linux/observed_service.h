@@ -24,6 +24,8 @@ class ObservedServiceTest : public HookEnvironment {
   }
 
   void start_service(const std::vector<std::string>& command) {
+    // An exiting process is reported as stopped before it has closed its listener.
+    service_.reset();
     service_ = start_in_cgroup(options_.cgroup_directory, command);
   }
 

@@ -23,6 +23,7 @@ TEST_P(ServerModelTest, reports_start_and_crash) {
   EXPECT_THAT(stop_reasons_, ElementsAre("the service has no process"));
   start_fixture(GetParam());
   const RunningService service = wait_for_start();
+  EXPECT_THAT(stop_reasons_, testing::Contains("its build is not recorded yet"));
   ASSERT_EQ(service.routes.size(), 1);
   EXPECT_EQ(service.routes[0].protocol, protocol);
   EXPECT_EQ(service.backend.port, kPort);
@@ -168,7 +169,21 @@ TEST_F(ObservedServiceTest, failed_exit_installs_no_upload) {
   EXPECT_EQ(starts_.back().build_id, first.build_id);
 }
 
-TEST_F(ObservedServiceTest, keeps_the_installed_content_of_a_data_argument_after_a_crash) {
+TEST_F(ObservedServiceTest, restart_by_an_operator_installs_no_upload) {
+  const RunningService first = attach_after_start(kFixtureCommand, "echo a");
+  const std::string upload =
+      write_service_file("libupload.so", require_value(read_file(kSampleLibrary)));
+  restart_service(kFixtureCommand);
+  EXPECT_EQ(run_command("dlopen " + upload), "ok");
+  client_->update_replica_settings({.requested_libraries = {upload}});
+  ASSERT_TRUE(wait_until(io_context_, [&] {
+    return !starts_.back().replica_spec.settings.requested_libraries.empty();
+  }));
+  EXPECT_EQ(starts_.back().build_id, first.build_id);
+  EXPECT_FALSE(ReplicaSpec(starts_.back().replica_spec).files.contains(upload));
+}
+
+TEST_F(ObservedServiceTest, data_argument_has_no_content_and_is_no_part_of_the_build) {
   const std::string records = write_service_file("records.yaml", "empty", 0644);
   const std::vector<std::string> command = {kFixtureService, "single", "7000", records};
   const RunningService first = attach_after_start(command, "echo a");
@@ -179,7 +194,9 @@ TEST_F(ObservedServiceTest, keeps_the_installed_content_of_a_data_argument_after
   start_service(command);
   const RunningService restarted = wait_for_start(1);
   EXPECT_EQ(restarted.build_id, first.build_id);
-  EXPECT_EQ(FixturePool(restarted.replica_spec).run_command("read " + records), "empty");
+  const ReplicaSpec spec = restarted.replica_spec;
+  EXPECT_FALSE(spec.files.contains(records));
+  EXPECT_TRUE(spec.data_files.contains(records));
 }
 
 TEST_F(ObservedServiceTest, library_that_the_start_extracts_is_named_by_its_content) {
@@ -236,7 +253,7 @@ socketserver.TCPServer(("", 7000), Handler).serve_forever()
 )");
   const ReplicaSpec spec = attach_after_start({script}, "a\n").replica_spec;
   EXPECT_EQ(FixturePool(spec).run_command("a\n"), "imported");
-  EXPECT_FALSE(spec.files.contains(unused));
+  EXPECT_EQ(spec.files.at(unused).role, FileRole::Support);
 }
 
 // Debian's servers and configuration, with empty state and benign requests only.

@@ -1,8 +1,11 @@
 #include <gmock/gmock.h>
 #include <rapidcheck/gtest.h>
+#include <sys/socket.h>
+#include <unistd.h>
 
 #include "observer/linux/listener_selection.h"
 #include "observer/linux/unit_command.h"
+#include "platform/files.h"
 #include "tests/support/result_matchers.h"
 
 namespace tocsin {
@@ -16,6 +19,15 @@ std::vector<std::string> select_endpoints(const std::vector<ListeningSocket>& so
   for (const auto& socket : require_value(select_listeners(sockets, settings, {32768, 60999})))
     names.push_back(fmt::format("{} {}", to_string(socket.protocol), to_string(socket.endpoint)));
   return names;
+}
+
+TEST(SocketTableTest, finds_a_listener_that_the_previous_scan_has_missed) {
+  const FileDescriptor listener(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const std::array processes{ServiceProcess{getpid(), getpid()}};
+  TcpSocketCache cache;
+  const std::size_t initial_count = find_listening_sockets(processes, &cache).size();
+  ASSERT_EQ(listen(listener.get(), 1), 0);
+  EXPECT_EQ(find_listening_sockets(processes, &cache).size(), initial_count + 1);
 }
 
 TEST(SocketTableTest, parses_listeners_of_both_families) {

@@ -22,11 +22,7 @@ TEST(SharedFlag, changes_only_when_its_creator_clears_it) {
 
 TEST(SharedFlag, has_the_file_size_that_version_0_4_0_requires) {
   const auto flag = require_value(SharedFlag::create());
-  const int descriptor = dup(flag->get_descriptor()->get());
-  EXPECT_EQ(read_file_metadata(descriptor).size_bytes, 1U);
-  const std::uint32_t inode = 7;
-  flag->set_socket_inodes({&inode, 1});
-  EXPECT_TRUE(require_value(SharedFlag::open(FileDescriptor(descriptor)))->has_socket_inode(inode));
+  EXPECT_EQ(read_file_metadata(flag->get_descriptor()->get()).size_bytes, 1U);
 }
 
 TEST(SharedFlag, rejects_a_file_that_can_be_truncated) {

@@ -28,6 +28,12 @@ class ProcessHooksTest : public HookEnvironment {
     latest_event_ = event;
     if (event.type == kExecEvent)
       paths_.emplace_back(reinterpret_cast<const ExecEvent&>(event).path);
+    if (event.type == kFailedExecEvent) {
+      const auto& exec = reinterpret_cast<const ExecEvent&>(event);
+      failed_calls_.push_back(exec.path + (' ' + std::string(exec.strings, exec.arguments_bytes)));
+    }
+    if (event.type == kWriteEvent)
+      written_paths_.emplace_back(reinterpret_cast<const EffectEvent&>(event).text);
     if (event.type == kCrashEvent)
       signals_.push_back(reinterpret_cast<const CrashEvent&>(event).signal_number);
   }
@@ -51,6 +57,8 @@ class ProcessHooksTest : public HookEnvironment {
   std::unique_ptr<EventRing> ring_;
   ProcessEvent latest_event_{};
   std::vector<std::string> paths_;
+  std::vector<std::string> failed_calls_;
+  std::vector<std::string> written_paths_;
   std::vector<int> signals_;
 };
 
@@ -59,6 +67,55 @@ TEST_F(ProcessHooksTest, reports_exec_only_inside_the_cgroup) {
   const int process_id = run_command(cgroup_ / "child", {"/bin/true"});
   EXPECT_THAT(paths_, ElementsAre("/bin/true"));
   EXPECT_EQ(latest_event_.process_id, process_id);
+}
+
+TEST_F(ProcessHooksTest, reports_a_failed_exec_with_its_arguments) {
+  run_command(cgroup_, {"/bin/sh", "-c", "/absent/tool one two"});
+  using namespace std::string_literals;
+  EXPECT_THAT(failed_calls_, ElementsAre("/absent/tool /absent/tool\0one\0two\0"s));
+}
+
+TEST_F(ProcessHooksTest, a_busy_directory_is_rate_limited_and_hides_no_write_elsewhere) {
+  const std::string directory = directory_.get_path();
+  const std::string script =
+      "cd $0; mkdir busy; for i in $(seq 200); do : >busy/$i; : <busy/$i; done; : >busy/../other";
+  run_command(cgroup_root_ / "outside", {"/bin/sh", "-c", ": >$0/unobserved", directory});
+  run_command(cgroup_, {"/bin/sh", "-c", script, directory});
+  EXPECT_THAT(written_paths_, testing::Contains("busy/1"));
+  EXPECT_LT(written_paths_.size(), 100);
+  EXPECT_EQ(written_paths_.back(), "busy/../other");
+  EXPECT_THAT(written_paths_, testing::Not(testing::Contains(directory + "/unobserved")));
+}
+
+TEST_F(ProcessHooksTest, reports_writes_of_a_cgroup_only_while_it_is_attached) {
+  const auto write_in_cgroup = [&](const std::string& name) {
+    run_command(cgroup_, {"/bin/sh", "-c", "cd $0; : >$1", directory_.get_path(), name});
+  };
+  write_in_cgroup("first");
+  hooks_->detach_service(kServiceId, cgroup_);
+  write_in_cgroup("detached");
+  require_value(hooks_->attach_service(kServiceId, cgroup_));
+  write_in_cgroup("last");
+  EXPECT_THAT(written_paths_, ElementsAre("first", "last"));
+}
+
+TEST_F(ProcessHooksTest, replaces_the_pins_of_another_layout) {
+  // Such a map would make the load fail.
+  std::filesystem::remove(pin_directory_ / "cgroup_nodes");
+  const FileDescriptor map(bpf_map_create(BPF_MAP_TYPE_ARRAY, nullptr, 4, 1, 1, nullptr));
+  ASSERT_EQ(bpf_obj_pin(map.get(), (pin_directory_ / "cgroup_nodes").c_str()), 0);
+  std::filesystem::rename(
+      pin_directory_ / fmt::format("process_layout_{}", int{kProcessLayoutVersion}),
+      pin_directory_ / "process_layout_0");
+  EXPECT_TRUE(ProcessHooks::has_other_layout(pin_directory_));
+
+  hooks_ = require_value(ProcessHooks::load(pin_directory_));
+  EXPECT_FALSE(ProcessHooks::has_other_layout(pin_directory_));
+  require_value(hooks_->attach_service(kServiceId, cgroup_));
+  ring_ = require_value(EventRing::create(
+      pin_directory_, kServiceId, [this](const ProcessEvent& event) { record_event(event); }));
+  run_command(cgroup_, {"/bin/true"});
+  EXPECT_THAT(paths_, ElementsAre("/bin/true"));
 }
 
 TEST_F(ProcessHooksTest, follows_cgroup_when_it_and_its_parent_are_created_again) {

@@ -3,8 +3,11 @@
 
 #include <cstdlib>
 
+#include "platform/child_process.h"
 #include "platform/clock.h"
 #include "resources/host_resources.h"
+#include "tests/support/result_matchers.h"
+#include "tests/support/wait_until.h"
 
 namespace tocsin {
 namespace {
@@ -34,6 +37,15 @@ using namespace std::chrono_literals;
 
 TEST(CpuQuota, limits_urgent_work_and_demotes_a_busy_agent_until_it_is_idle) {
   EXPECT_EXIT(run_until_demoted(), testing::ExitedWithCode(0), "");
+}
+
+TEST(CpuQuota, counts_the_cpu_time_of_a_reaped_descendant) {
+  // The kernel ends the inner shell after one second of CPU time.
+  const ChildProcess helper = require_value(ChildProcess::spawn(
+      {{"/bin/sh", "-c", "sh -c 'ulimit -t 1; while :; do :; done' 2>&-; exec sleep 600"}}));
+  const Path name_path = fmt::format("/proc/{}/comm", helper.get_pid());
+  ASSERT_TRUE(wait_until([&] { return read_file(name_path) == "sleep\n"; }, 2min));
+  EXPECT_GT(read_helper_cpu_time(helper.get_pid()), 500ms);
 }
 
 }  // namespace

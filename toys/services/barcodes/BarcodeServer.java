@@ -2,12 +2,16 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.Locale;
 import java.util.concurrent.Executors;
+import javax.net.ServerSocketFactory;
+import javax.net.ssl.SSLServerSocketFactory;
 
-/** java -jar barcodes.jar LIBRARY PORT: answers the lines "ENCODE text", "NOTE text" and "STATUS". */
+/**
+ * java -jar barcodes.jar LIBRARY PORT: answers the lines "ENCODE text", "NOTE text" and "STATUS".
+ * With the property javax.net.ssl.keyStore it speaks TLS.
+ */
 public final class BarcodeServer {
   private static final String STATUS = "STATUS start=" + System.nanoTime() + " incidents=0;\n";
 
@@ -44,7 +48,11 @@ public final class BarcodeServer {
     System.load(arguments[0]);
     var threads = Executors.newCachedThreadPool();
     int port = Integer.parseInt(arguments[1]);
-    try (var listener = new ServerSocket(port, 1024, InetAddress.getByName("127.0.0.1"))) {
+    var factory =
+        System.getProperty("javax.net.ssl.keyStore") != null
+            ? SSLServerSocketFactory.getDefault()
+            : ServerSocketFactory.getDefault();
+    try (var listener = factory.createServerSocket(port, 1024, InetAddress.getByName("127.0.0.1"))) {
       while (true) {
         Socket client = listener.accept();
         threads.execute(() -> serveClient(client));

@@ -134,11 +134,13 @@ void serve_requests(gnutls_session_t session) {
   }
 }
 
-void serve_client(int client, gnutls_certificate_credentials_t credentials) {
+void serve_client(int client, gnutls_certificate_credentials_t credentials,
+                  gnutls_certificate_request_t request) {
   gnutls_session_t session = nullptr;
   gnutls_init(&session, GNUTLS_SERVER);
   gnutls_set_default_priority(session);
   gnutls_credentials_set(session, GNUTLS_CRD_CERTIFICATE, credentials);
+  gnutls_certificate_server_set_request(session, request);
   gnutls_transport_set_int(session, client);
   int status = GNUTLS_E_AGAIN;
   while (status < 0 && gnutls_error_is_fatal(status) == 0) status = gnutls_handshake(session);
@@ -153,7 +155,8 @@ void serve_client(int client, gnutls_certificate_credentials_t credentials) {
 }  // namespace
 
 int main(int argc, char** argv) {
-  toy_check_usage(argc == 4, "invoicesd PORT CERTIFICATE KEY");
+  toy_check_usage(argc == 4 || argc == 5, "invoicesd PORT CERTIFICATE KEY [mutual]");
+  const auto request = argc == 5 ? GNUTLS_CERT_REQUIRE : GNUTLS_CERT_IGNORE;
   if (sodium_init() < 0) return 1;
   crypto_auth_keygen(cookie_key.data());
   gnutls_certificate_credentials_t credentials = nullptr;
@@ -164,6 +167,6 @@ int main(int argc, char** argv) {
   const int listener = toy_open_socket(argv[1], SOCK_STREAM);
   for (;;) {
     const int client = accept4(listener, nullptr, nullptr, SOCK_CLOEXEC);
-    if (client >= 0) std::thread(serve_client, client, credentials).detach();
+    if (client >= 0) std::thread(serve_client, client, credentials, request).detach();
   }
 }

@@ -12,10 +12,49 @@ constexpr std::uint64_t kFunctionAlignment = 16;
 constexpr std::size_t kMaxFragmentCount = 16;
 constexpr ByteView kBranchTargetMarker = "\xf3\x0f\x1e\xfa";  // endbr64
 
+FrameTable::FunctionRange find_code_range(const ModuleImage& image, std::uint64_t offset) {
+  const FrameTable::FunctionRange function = image.get_frame_table().find_function(offset);
+  if (function.second != 0) return function;
+  for (const FrameTable::FunctionRange& range : list_undescribed_ranges(image)) {
+    if (range.first <= offset && offset < range.second) return range;
+  }
+  return {};
+}
+
 }  // namespace
 
+std::vector<FrameTable::FunctionRange> list_undescribed_ranges(const ModuleImage& image) {
+  const FrameTable& frames = image.get_frame_table();
+  const std::optional<GElf_Shdr> text = frames.get_file().find_section(".text");
+  std::vector<FrameTable::FunctionRange> ranges;
+  // Go's stacks have no room for a check, and its runtime must know every instruction.
+  if (!text || frames.get_file().find_section(".gopclntab")) return ranges;
+  std::uint64_t position = text->sh_addr - frames.get_link_address();
+  const std::uint64_t text_end = position + text->sh_size;
+  const auto add_range = [&](std::uint64_t end) {
+    // Padding belongs to the fragment of the function before it.
+    while (position < end) {
+      const auto instruction =
+          decode_instruction(image.get_code(position, end - position), position);
+      if (!instruction || !instruction->is_padding) break;
+      position = instruction->get_end();
+    }
+    if (position < end) ranges.emplace_back(position, end);
+  };
+  for (const auto& [begin, end] : frames.list_functions()) {
+    add_range(std::min(begin, text_end));
+    position = std::max(position, end);
+  }
+  add_range(text_end);
+  return ranges;
+}
+
+bool has_frame_information(const ModuleImage& image, std::uint64_t offset) {
+  return image.get_frame_table().find_function(offset).second != 0;
+}
+
 Result<CodeFragment> decode_fragment(const ModuleImage& image, std::uint64_t offset) {
-  const auto [begin, end] = image.get_frame_table().find_function(offset);
+  const auto [begin, end] = find_code_range(image, offset);
   if (begin == end) return make_error("offset={:#x} has no call frame information", offset);
   if (end - begin > kMaxFunctionBytes) {
     return make_error("function_bytes={} exceeds the limit {}", end - begin, kMaxFunctionBytes);
@@ -39,7 +78,8 @@ Result<CodeFragment> decode_fragment(const ModuleImage& image, std::uint64_t off
 
 std::uint64_t find_function_entry(const ModuleImage& image, std::uint64_t offset) {
   const FrameTable::FunctionRange range = image.get_frame_table().find_function(offset);
-  if (range.second == 0 || is_frameless(image.find_frame_rule(range.first))) return range.first;
+  if (range.second == 0) return find_code_range(image, offset).first;
+  if (is_frameless(image.find_frame_rule(range.first))) return range.first;
   const auto enters_fragment = [&](const Instruction& jump) {
     return jump.flow != ControlFlow::Call && jump.direct_target >= range.first &&
            jump.direct_target < range.second && !is_frameless(image.find_frame_rule(jump.offset));
@@ -58,7 +98,7 @@ std::uint64_t find_function_entry(const ModuleImage& image, std::uint64_t offset
 Result<std::vector<CodeFragment>> decode_function(const ModuleImage& image, std::uint64_t offset) {
   if (const std::uint64_t entry = find_function_entry(image, offset)) offset = entry;
   std::vector<CodeFragment> fragments;
-  std::vector<FrameTable::FunctionRange> ranges = {image.get_frame_table().find_function(offset)};
+  std::vector<FrameTable::FunctionRange> ranges = {find_code_range(image, offset)};
   while (fragments.size() < ranges.size()) {
     if (ranges.size() > kMaxFragmentCount) {
       return make_error("fragment_count={} exceeds the limit {}", ranges.size(), kMaxFragmentCount);
@@ -84,7 +124,7 @@ Result<std::vector<CodeFragment>> decode_function(const ModuleImage& image, std:
 }
 
 std::uint64_t hash_function_code(const ModuleImage& image, std::uint64_t offset) {
-  const auto [begin, end] = image.get_frame_table().find_function(offset);
+  const auto [begin, end] = find_code_range(image, offset);
   return hash_values(begin, hash_bytes(image.get_code(begin, end - begin)));
 }
 

@@ -12,7 +12,14 @@ inline constexpr std::uint64_t kMaxFunctionBytes = 256 << 10;
 // Consecutive instructions: those of one frame description entry, and the padding after them.
 using CodeFragment = std::vector<Instruction>;
 
+// Returns the parts of .text that no frame description entry covers. Each takes the place of one
+// function, for reporting edges only: nothing shows where its functions start, or their frames.
+[[nodiscard]] std::vector<FrameTable::FunctionRange> list_undescribed_ranges(
+    const ModuleImage& image);
+[[nodiscard]] bool has_frame_information(const ModuleImage& image, std::uint64_t offset);
+
 // Decodes from the start of the entry that contains `offset`, so every instruction is a real one.
+// Compilers for x86-64 put no data between functions, so that also holds in an undescribed range.
 [[nodiscard]] Result<CodeFragment> decode_fragment(const ModuleImage& image, std::uint64_t offset);
 // Returns that fragment, followed by those to which the compiler moved its rarely run blocks.
 [[nodiscard]] Result<std::vector<CodeFragment>> decode_function(const ModuleImage& image,

@@ -55,6 +55,7 @@ class HookSelector {
   Result<> add_check(const BugCheck& bug_check) {
     current_ = &bug_check;
     const ExecutionCheck& check = bug_check.check;
+    if (!has_frame_information(image_, check.location.offset)) return add_edge_reports();
     if (check.kind == CheckKind::Frame) TOCSIN_RETURN_IF_ERROR(add_frame_entry());
     // This check may hook no write itself. The next overflow would then continue the skipped one.
     if (options_.mode == EnforcementMode::Screening && bug_check.is_outermost_writer)
@@ -71,6 +72,24 @@ class HookSelector {
   }
 
  private:
+  Result<> add_edge_reports() {
+    if (current_->check.kind != CheckKind::Transfer || options_.mode != EnforcementMode::Screening)
+      return make_error("the code has no call frame information");
+    for (const Instruction& instruction : fragments_.front()) {
+      if (instruction.flow == ControlFlow::Return) {
+        add_step(instruction, runtime::kReportEdge).target = {.base = runtime::kRsp,
+                                                              .is_indirect = true};
+      } else if (instruction.indirect_target) {
+        add_step(instruction, runtime::kReportEdge).target = *instruction.indirect_target;
+      } else if (!instruction.direct_target && instruction.flow != ControlFlow::Next &&
+                 instruction.flow != ControlFlow::Trap) {
+        return make_error("the branch at offset={:#x} has an unsupported operand",
+                          instruction.offset);
+      }
+    }
+    return {};
+  }
+
   Result<> select_hooks(const CodeFragment& fragment, Position position) {
     switch (current_->check.kind) {
       case CheckKind::Frame:

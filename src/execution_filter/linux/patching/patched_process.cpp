@@ -27,6 +27,12 @@ constexpr std::uint64_t kStackGrowthBytes = 16 << 20;
 // Filling a gap of this size costs less than the two injected calls of another mapping.
 constexpr std::uint64_t kMaxCodeGapBytes = 16 << 10;
 
+Bytes make_runtime_code() {
+  Bytes code(kRuntimeImage, sizeof(kRuntimeImage));
+  code.resize(runtime::kStateOffset);
+  return code;
+}
+
 // Returns the address of the module if its code at `offset` is mapped.
 std::optional<std::uint64_t> find_module_base(const ModuleMap& modules, const std::string& module,
                                               std::uint64_t offset) {
@@ -52,11 +58,15 @@ bool has_format_hook(const std::shared_ptr<const FunctionPlan>& plan) {
 }
 
 std::uint64_t find_vsnprintf(int task_id, const ModuleMap& modules, BuildImages& images) {
-  const std::string libc(kLibcModule);
-  const ModuleImage* const image = images.find_module(libc);
-  const auto offset = image == nullptr ? std::nullopt : image->find_export("vsnprintf");
-  const auto base = offset ? find_module_base(modules, libc, *offset) : std::nullopt;
-  return base && image->is_loaded_at(task_id, *base) ? *base + *offset : 0;
+  using namespace std::string_literals;
+  // Debian and Alpine give musl different names.
+  for (const std::string& libc : {std::string(kLibcModule), "libc.so"s, "ld-musl-x86_64.so.1"s}) {
+    const ModuleImage* const image = images.find_module(libc);
+    const auto offset = image == nullptr ? std::nullopt : image->find_export("vsnprintf");
+    const auto base = offset ? find_module_base(modules, libc, *offset) : std::nullopt;
+    if (base && image->is_loaded_at(task_id, *base)) return *base + *offset;
+  }
+  return 0;
 }
 
 // A child that shares its parent's memory may have patched the windows already.
@@ -94,6 +104,17 @@ class PatchedProcess::Mapper {
   void queue_code(std::uint64_t address, Bytes code, std::uint64_t state_bytes) {
     const std::uint64_t end = address + code.size() + state_bytes;
     queued_code_[end] = {address, std::move(code), state_bytes};
+  }
+
+  // Returns the runtime's address, which is directly below a mapping, or 0.
+  std::uint64_t queue_separate_runtime() {
+    for (const MemoryMapping& mapping : modules_.get_mappings()) {
+      const std::uint64_t address = mapping.start - kRuntimeBytes;
+      if (!can_queue_code(address, mapping.start)) continue;
+      queue_code(address, make_runtime_code(), kRuntimeBytes - runtime::kStateOffset);
+      return address;
+    }
+    return 0;
   }
 
   // Returns false if another thread has taken an address. can_queue_code then refuses it.
@@ -307,13 +328,17 @@ Result<FragmentPatch> PatchedProcess::queue_patch(Mapper& mapper, const Function
     Bytes code = std::exchange(patch->code, {});
     if (needs_runtime) {
       code.resize(addresses.runtime_address - code_address);
-      code.append(kRuntimeImage, sizeof(kRuntimeImage));
-      code.append(runtime::kStateOffset - sizeof(kRuntimeImage), '\0');
+      code += make_runtime_code();
     }
     const std::uint64_t state_bytes = end - code_address - code.size();
     mapper.queue_code(code_address, std::move(code), state_bytes);
     runtime_address_ = addresses.runtime_address;
     return patch;
+  }
+  // Only the trampolines must be near the module, and they fit into much smaller gaps.
+  if (needs_runtime) {
+    runtime_address_ = mapper.queue_separate_runtime();
+    if (runtime_address_ != 0) return queue_patch(mapper, plan, fragment, module_base);
   }
   return make_error("no address near module={} is free", plan.get_module());
 }

@@ -6,6 +6,7 @@
 
 #include "execution_filter/linux/code/instruction.h"
 #include "platform/linux/process/ptrace_step.h"
+#include "sandbox/linux/binary/allocator_discovery.h"
 #include "sandbox/linux/binary/heap_regions.h"
 #include "sandbox/pages.h"
 
@@ -22,8 +23,7 @@ void write_value(int task_id, std::uint64_t address, Value value) {
   std::ignore = write_task_ranges(task_id, {&range, 1});
 }
 
-runtime::Region describe_region(int task_id, std::uint64_t address) {
-  const ModuleMap modules(task_id);
+runtime::Region describe_region(int task_id, const ModuleMap& modules, std::uint64_t address) {
   const MemoryMapping* const mapping = modules.find_mapping(address);
   if (mapping == nullptr) return {};
   runtime::Region region{mapping->start, mapping->end, 0};
@@ -60,7 +60,15 @@ void RuntimeState::end_skipped_writes() const {
 }
 
 void RuntimeState::add_region(std::uint64_t address) const {
-  const runtime::Region region = describe_region(task_id_, address);
+  const ModuleMap modules(task_id_);
+  const std::uint64_t allocator_address = address_ + offsetof(State, allocator);
+  if (read_task_word(task_id_, allocator_address) == 0) {
+    // Other threads read the layout once its kind is set.
+    const AllocatorLayout allocator = discover_allocator(task_id_, modules);
+    write_value(task_id_, allocator_address, AllocatorLayout{allocator.root, allocator.size_table});
+    write_value(task_id_, allocator_address + offsetof(AllocatorLayout, kind), allocator.kind);
+  }
+  const runtime::Region region = describe_region(task_id_, modules, address);
   const std::uint64_t table_address = address_ + offsetof(State, regions);
   const auto regions = read_task_value<decltype(State::regions)>(task_id_, table_address);
   if (!regions || region.end == 0) return;

@@ -78,6 +78,7 @@ bool run_steps(Context& context, const Hook& hook, ThreadRecord& thread) {
     context.registers[kRax] = 0;
     is_skipped = true;
   }
+  if (steps & kReportEdge) report_edge(context, hook);
   if (steps & kReleaseFrame) release_frame(context, thread);
   return is_skipped;
 }

@@ -1,4 +1,5 @@
-// Finds the end of the allocation that contains an address, in glibc's allocator. Each chunk starts
+// Finds the end of the allocation that contains an address. allocator_layout.h does that for
+// allocators with slots, and this file for glibc's. There each chunk starts
 // with a size word at an address of 8 modulo 16, and its usable bytes end at the next size word.
 // Other threads change the heap meanwhile, and clients control much of its content, so an overflow
 // is reported only if two walks from the heap's first chunk agree on it.
@@ -74,6 +75,20 @@ std::uint64_t get_limit(std::uint64_t size_word, std::uint64_t address) {
   return address < size_word + kWordBytes ? size_word : size_word + read_chunk_size(size_word);
 }
 
+bool has_slot_allocator(const Hook& hook, std::uint64_t address) {
+  if (runtime_state.region_count == 0) load_region(hook, address);
+  return runtime_state.allocator.kind != AllocatorKind::Other;
+}
+
+Allocation find_slot(const Hook& hook, std::uint64_t address) {
+  const AllocatorLayout& allocator = runtime_state.allocator;
+  Region mapping{};
+  if (allocator.kind == AllocatorKind::Musl && (mapping = get_region(hook, address)).end == 0)
+    return {};
+  return find_allocation(allocator, address, mapping.begin,
+                         [](std::uint64_t word) -> std::uint64_t { return access_memory(word); });
+}
+
 }  // namespace
 
 Region get_region(const Hook& hook, std::uint64_t address) {
@@ -91,6 +106,10 @@ void record_base(const Context& context, const Hook& hook, ThreadRecord& thread)
 // Only what malloc has returned counts: a compiler may bias any other pointer out of its object.
 bool leaves_allocation(const Hook& hook, std::uint64_t pointer, std::uint64_t address) {
   if (pointer == 0 || pointer % kChunkAlignment != 0) return false;
+  if (has_slot_allocator(hook, pointer)) {
+    const Allocation slot = find_slot(hook, pointer);
+    return slot.begin == pointer && (address < pointer || address > slot.end);
+  }
   const Region heap = get_region(hook, pointer);
   const std::uint64_t size_word = pointer - kWordBytes;
   if (heap.first_size_word == 0 || size_word < heap.first_size_word) return false;
@@ -104,6 +123,10 @@ bool leaves_allocation(const Hook& hook, std::uint64_t pointer, std::uint64_t ad
 
 std::uint64_t find_allocation_limit(const Hook& hook, ThreadRecord& thread, std::uint64_t begin,
                                     std::uint64_t end) {
+  if (has_slot_allocator(hook, begin)) {
+    const std::uint64_t limit = find_slot(hook, begin).end;
+    return limit != 0 && end > limit ? limit : kNoLimit;
+  }
   if (end - begin <= kMaxUnclassifiedBytes && !may_contain_size_word(begin, end)) return kNoLimit;
   if (thread.allocation_begin <= begin && end <= thread.allocation_end &&
       access_memory(thread.allocation_begin - kWordBytes) == thread.allocation_header) {

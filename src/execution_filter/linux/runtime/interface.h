@@ -4,6 +4,8 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "sandbox/linux/binary/allocator_layout.h"
+
 // The runtime is the fixed, freestanding code that runs the checks inside a service's process. This
 // is what it shares with the tracer. It makes no system call and takes no lock, so it is safe in
 // any thread, in a signal handler and under the service's own seccomp policy. What it cannot
@@ -43,6 +45,7 @@ enum Step : std::uint32_t {
   kVerifyCode = 1U << 15,
   kReleaseFrame = 1U << 16,
   kRecordBase = 1U << 17,  // The instruction adds an offset to the pointer for a checked copy.
+  kReportEdge = 1U << 18,  // Screening: the tracer sees each new target of this instruction.
 };
 
 // base + index * scale + displacement, or the word at that address.
@@ -125,9 +128,10 @@ enum class Request : std::uint8_t {
   // A helper is about to limit a write by the frame whose return slot is the value. The tracer
   // returns 1 if an exception, a longjmp or a tail call has left that frame.
   ConfirmFrame,
-  VerifyTarget,   // The value is not among the known targets.
-  VerifyCode,     // The code at the value has changed. The tracer sets kExecuted.
-  DescribeRegion  // The value is in no Region. The tracer adds one.
+  VerifyTarget,    // The value is not among the known targets.
+  VerifyCode,      // The code at the value has changed. The tracer sets kExecuted.
+  DescribeRegion,  // The value is in no Region. The tracer adds one.
+  ReportEdge,      // The value is a target that the hook has not had before.
 };
 
 // A set-associative table. A key is only ever used by one thread at a time.
@@ -203,6 +207,7 @@ struct State {
   std::array<std::uint64_t, 4> scratch;  // For the arguments of the tracer's injected calls.
   std::uint64_t code_version;            // Counts writes to executed bytes.
   std::uint64_t skip_generation;  // The tracer increments it after a request with a skipped write.
+  AllocatorLayout allocator;      // The tracer sets it with a Region.
   std::uint64_t region_count;
   std::array<Region, 512> regions;
   // By (address >> kLineShift) % 65536: a store that starts there may reach a checked frame's limit

@@ -93,6 +93,7 @@ Region get_region(const Hook& hook, std::uint64_t address);
 bool check_write(Context& context, const Hook& hook, ThreadRecord& thread);
 void verify_input(Context& context, ThreadRecord& thread);
 bool mark_bytes(const Hook& hook, std::uint64_t begin, std::uint64_t end);
+void report_edge(const Context& context, const Hook& hook);
 bool check_target(const Context& context, const Hook& hook);
 
 }  // namespace tocsin::runtime

@@ -71,6 +71,15 @@ bool mark_bytes(const Hook& hook, std::uint64_t begin, std::uint64_t end) {
   return false;
 }
 
+void report_edge(const Context& context, const Hook& hook) {
+  const std::uint64_t target = evaluate_operand(context, hook.target);
+  // The product spreads the target over all bits, so no other valid address has the same key.
+  const std::uint64_t key = (target * 0xbf58476d1ce4e5b9) ^ reinterpret_cast<std::uint64_t>(&hook);
+  if (find_value(runtime_state.known_targets, key) != nullptr) return;
+  call_tracer(Request::ReportEdge, hook, target);
+  find_or_add_value(runtime_state.known_targets, key);
+}
+
 bool check_target(const Context& context, const Hook& hook) {
   const std::uint64_t target = evaluate_operand(context, hook.target);
   if ((hook.steps & kVerifyTarget) != 0 &&

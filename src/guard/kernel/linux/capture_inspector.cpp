@@ -26,6 +26,7 @@ class CaptureInspector::Session final : public PacketSession {
         idle_timer_(service.resources.loop, std::move(on_end)) {
     idle_timer_.start(service.settings.udp_flow_timeout);
     if (first.kind != kInputRecord || first.sequence == first.initial_sequence) return;
+    if (tls_) tls_->abandon_decryption();
     inspector_.record_gap();
     ++service.counters.capture_gap_count;
   }
@@ -36,13 +37,14 @@ class CaptureInspector::Session final : public PacketSession {
         ScreenedStream::Action::Conflict)
       return false;
     stream_.take_input([this](ByteView input) {
-      inspector_.hold_input(input);
+      tls_ ? tls_->add_ciphertext(input) : inspector_.hold_input(input);
       stream_.approve_input(input.size());
       next_sequence_ += static_cast<std::uint32_t>(input.size());
     });
     stream_.acknowledge(next_sequence_);
+    if (tls_) tls_->advance(true);
     classify_input(kConnectionTimeout);
-    return stream_.count_used_bytes() <= kMaxReorderedBytes;
+    return stream_.count_used_bytes() + (tls_ ? tls_->count_used_bytes() : 0) <= kMaxReorderedBytes;
   }
 
   void add_datagram_part(const CapturedRecord& record) {
@@ -66,7 +68,9 @@ class CaptureInspector::Session final : public PacketSession {
   // In observe mode no input waits, and the service has it already.
   void resume_transfer() override {}
   void abort_session() override {}
-  void send_to_backend(ByteView /*input*/) override {}
+  void send_to_backend(ByteView input) override {
+    if (tls_) tls_->approve_plaintext(input.size());
+  }
 
   std::uint32_t initial_sequence_;
   std::uint32_t next_sequence_;

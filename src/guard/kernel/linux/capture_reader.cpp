@@ -1,10 +1,13 @@
 #include "guard/kernel/linux/capture_reader.h"
 
 #include <algorithm>
+#include <ctime>
 #include <list>
 #include <set>
 
-#include "guard/kernel/linux/flow_key.h"
+#include "guard/inspection/suspects.h"
+#include "guard/kernel/linux/tls_sessions.h"
+#include "network_hooks/linux/flow_key.h"
 #include "platform/clock.h"
 
 namespace tocsin {
@@ -16,10 +19,10 @@ constexpr Duration kCopyLifetime = std::chrono::seconds(5);
 constexpr Duration kSampleDelay = std::chrono::milliseconds(20);
 // From a record's time until it is visible.
 constexpr Duration kMaxCommitDelay = std::chrono::microseconds(200);
-// Sampling uses the share shadow_share of one core, within these limits.
+// Sampling uses half of the share shadow_share of one core, within these limits.
 constexpr double kMinSamplingCpuShare = 0.002;
 constexpr double kMaxSamplingCpuShare = 0.5;
-constexpr Duration kMaxSampleInterval = std::chrono::seconds(2);
+constexpr Duration kMaxSampleInterval = std::chrono::seconds(20);
 
 // A temporary log of captured sessions, which links them as the proxy's log does.
 class CapturedLog final : private SessionInspector::Delegate {
@@ -35,6 +38,7 @@ class CapturedLog final : private SessionInspector::Delegate {
         (session.is_closed ? closed_inspectors_ : open_inspectors_)
             .emplace_back(context_, static_cast<Delegate&>(*this),
                           get_client_endpoint(session.flow), session.start_time, listener_index);
+    inspector.get_session().tls = session.tls;
     record_events(session.events, inspector);
     return inspector.get_session();
   }
@@ -58,12 +62,49 @@ bool is_input_record(const CaptureRecord& header) {
   return header.kind == kInputRecord || header.kind == kDatagramRecord;
 }
 
+// Returns the records of the suspects' flows, and of the flows of their addresses that precede
+// them.
+std::vector<CapturedRecord> select_suspect_records(std::span<const CapturedRecord> records,
+                                                   std::span<const Bytes> hints) {
+  constexpr std::size_t kMaxPrecedingFlowCount = 4;
+  std::vector<FlowKey> flows;  // The one with the latest input is first.
+  std::vector<SuspectTraits> traits;
+  std::set<FlowKey> answered_flows;
+  std::set<FlowKey> listed_flows;
+  // NOLINTNEXTLINE(modernize-loop-convert): clang-tidy 14 cannot compile std::views::reverse.
+  for (auto record = records.rbegin(); record != records.rend(); ++record) {
+    const CaptureRecord& header = record->header;
+    if (header.kind == kReplyRecord || header.kind == kDatagramReplyRecord)
+      answered_flows.insert(header.flow);
+    if (!is_input_record(header) || !listed_flows.insert(header.flow).second) continue;
+    flows.push_back(header.flow);
+    traits.push_back({record->data, record->get_time(), !answered_flows.contains(header.flow)});
+  }
+  std::set<FlowKey> selected_flows;
+  for (const std::size_t suspect_index : select_suspects(traits, hints)) {
+    const MappedAddress address = get_client_address(flows[suspect_index]);
+    for (std::size_t index = suspect_index, count = 0;
+         index < flows.size() && count <= kMaxPrecedingFlowCount; ++index) {
+      if (get_client_address(flows[index]) != address) continue;
+      selected_flows.insert(flows[index]);
+      ++count;
+    }
+  }
+  std::vector<CapturedRecord> selected;
+  std::ranges::copy_if(records, std::back_inserter(selected), [&](const CapturedRecord& record) {
+    return selected_flows.contains(record.header.flow);
+  });
+  return selected;
+}
+
 }  // namespace
 
-CaptureReader::CaptureReader(ServiceContext& service, const PortTable& ports, CaptureRings rings)
+CaptureReader::CaptureReader(ServiceContext& service, const PortTable& ports, CaptureRings rings,
+                             TlsSecrets& tls_secrets)
     : service_(service),
       ports_(ports),
       rings_(std::move(rings)),
+      tls_secrets_(tls_secrets),
       expiry_timer_(service.resources.loop, [this] { discard_expired_copies(); }),
       sample_timer_(service.resources.loop, [this] { send_samples(); }),
       sampled_time_(get_current_time()) {
@@ -78,34 +119,55 @@ std::vector<CapturedRecord> CaptureReader::copy_records(const RecordPredicate& i
   return records;
 }
 
-std::vector<ObservedSession> CaptureReader::get_recent_sessions() {
+bool CaptureReader::extract_plain_text(CapturedSession& session, std::size_t listener_index) {
+  const bool is_tls_port = ports_.uses_tls(listener_index);
+  if (session.protocol == Protocol::Tcp)
+    decrypt_session(session, is_tls_port, tls_secrets_, service_.counters);
+  return !is_tls_port || !session.events.empty();
+}
+
+const std::vector<CapturedRecord>& CaptureReader::retain_records() {
   ServiceControl& control = rings_.get_control();
   const TimePoint current_time = get_current_time();
-  std::vector<CapturedRecord> records = copy_records([](const CaptureRecord&) { return true; });
+  // The kernel notices a fault only with the next packet, so any copy may precede one.
+  RetainedCopy copy{current_time + kCopyLifetime,
+                    copy_records([](const CaptureRecord&) { return true; })};
   const bool is_frozen =
       load_shared(control.counters.freeze_time_ns) > control.policy.resume_time_ns;
   store_shared(control.policy.resume_time_ns, current_time.time_since_epoch().count());
-  // The kernel notices a fault only with the next packet, so any copy may precede one.
-  RetainedCopy copy{current_time + kCopyLifetime, records};
-  merge_records(frozen_copy_.records, records);
-  merge_records(other_copy_.records, records);
-  if (is_frozen)
-    other_copy_ = std::exchange(frozen_copy_, std::move(copy));
-  else
-    other_copy_ = std::move(copy);
   expiry_timer_.start_if_idle(kCopyLifetime);
+  if (!is_frozen) return (other_copy_ = std::move(copy)).records;
+  other_copy_ = std::exchange(frozen_copy_, std::move(copy));
+  return frozen_copy_.records;
+}
 
+std::vector<ObservedSession> CaptureReader::get_recent_sessions() {
+  std::vector<CapturedRecord> records = frozen_copy_.records;
+  merge_records(other_copy_.records, records);
+  merge_records(retain_records(), records);
+  return query_records(
+      records, [](const SessionLog& log) { return log.get_recent_sessions(get_current_time()); });
+}
+
+std::vector<ObservedSession> CaptureReader::get_suspect_sessions(std::span<const Bytes> hints) {
+  return query_records(select_suspect_records(retain_records(), hints), [&](const SessionLog& log) {
+    return log.get_suspect_sessions(hints, get_current_time());
+  });
+}
+
+std::vector<ObservedSession> CaptureReader::query_records(std::span<const CapturedRecord> records,
+                                                          const LogQuery& query) {
   CapturedLog log(service_.settings);
-  for (const CapturedSession& session : assemble_sessions(records)) {
+  for (CapturedSession& session : assemble_sessions(records)) {
     // A port that the replica lacks may have the same code behind it.
     auto listener_index = ports_.find_listener(session.protocol, session.flow.service_port);
     if (!listener_index && session.protocol == service_.settings.protocol) listener_index = 0;
-    if (!listener_index || !ports_.has_plain_text(*listener_index)) continue;
+    if (!listener_index || !extract_plain_text(session, *listener_index)) continue;
     const LoggedSession& logged = log.add_session(session, *listener_index);
     if (logged.has_capture_gap) ++service_.counters.capture_gap_count;
   }
   log.close_sessions();
-  return log.get_log().get_recent_sessions(current_time);
+  return query(log.get_log());
 }
 
 void CaptureReader::discard_expired_copies() {
@@ -123,6 +185,7 @@ void CaptureReader::handle_sample_notification() {
 void CaptureReader::send_samples() {
   store_shared(rings_.get_control().policy.awaits_sample, 1);
   const TimePoint start_time = get_current_time();
+  const std::clock_t start_cpu_time = std::clock();
   const TimePoint previous_time = std::exchange(sampled_time_, start_time);
   std::set<FlowKey> flows;
   std::set<MappedAddress> clients;  // Their other sessions may be the sources of a sample.
@@ -141,17 +204,19 @@ void CaptureReader::send_samples() {
 
   CapturedLog log(service_.settings);
   std::vector<const LoggedSession*> samples;
-  for (const CapturedSession& session : assemble_sessions(records)) {
+  for (CapturedSession& session : assemble_sessions(records)) {
     const auto listener_index = ports_.find_listener(session.protocol, session.flow.service_port);
-    if (!listener_index || !ports_.has_plain_text(*listener_index)) continue;
+    if (!listener_index || !extract_plain_text(session, *listener_index)) continue;
     const LoggedSession& logged = log.add_session(session, *listener_index);
     if (session.is_sampled && flows.contains(session.flow)) samples.push_back(&logged);
   }
   for (const LoggedSession* session : samples) service_.send_shadow_sample(log.get_log(), *session);
 
   const double cpu_share =
-      std::clamp(service_.settings.shadow_share, kMinSamplingCpuShare, kMaxSamplingCpuShare);
-  const auto interval = duration_cast<Duration>((get_current_time() - start_time) / cpu_share);
+      std::clamp(service_.settings.shadow_share / 2, kMinSamplingCpuShare, kMaxSamplingCpuShare);
+  const std::chrono::duration<std::clock_t, std::ratio<1, CLOCKS_PER_SEC>> cpu_time(std::clock() -
+                                                                                    start_cpu_time);
+  const auto interval = duration_cast<Duration>(cpu_time / cpu_share);
   next_sample_time_ = start_time + std::min(interval, kMaxSampleInterval);
 }
 

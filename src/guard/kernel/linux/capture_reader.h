@@ -2,6 +2,7 @@
 
 #include "guard/kernel/linux/port_table.h"
 #include "guard/kernel/linux/session_assembly.h"
+#include "guard/kernel/linux/tls_secrets.h"
 #include "guard/service_context.h"
 
 namespace tocsin {
@@ -10,10 +11,14 @@ namespace tocsin {
 // Otherwise it neither runs nor holds memory.
 class CaptureReader {
  public:
-  CaptureReader(ServiceContext& service, const PortTable& ports, CaptureRings rings);
+  CaptureReader(ServiceContext& service, const PortTable& ports, CaptureRings rings,
+                TlsSecrets& tls_secrets);
 
   // Also ends a freeze. The records then remain in this object for a few seconds.
   [[nodiscard]] std::vector<ObservedSession> get_recent_sessions();
+  // The same for those of select_suspects. A session's sources are sought only among the latest few
+  // of its address.
+  [[nodiscard]] std::vector<ObservedSession> get_suspect_sessions(std::span<const Bytes> hints);
   void handle_sample_notification();
 
  private:
@@ -23,12 +28,20 @@ class CaptureReader {
   };
 
   [[nodiscard]] std::vector<CapturedRecord> copy_records(const RecordPredicate& is_selected) const;
+  // Ends a freeze, and returns the retained copy of the rings.
+  const std::vector<CapturedRecord>& retain_records();
+  using LogQuery = std::function<std::vector<ObservedSession>(const SessionLog&)>;
+  [[nodiscard]] std::vector<ObservedSession> query_records(std::span<const CapturedRecord> records,
+                                                           const LogQuery& query);
+  // Decrypts the session if necessary. Returns false if it has nothing to replay.
+  [[nodiscard]] bool extract_plain_text(CapturedSession& session, std::size_t listener_index);
   void discard_expired_copies();
   void send_samples();
 
   ServiceContext& service_;
   const PortTable& ports_;
   CaptureRings rings_;
+  TlsSecrets& tls_secrets_;
   RetainedCopy frozen_copy_;  // The latest that has ended a freeze.
   RetainedCopy other_copy_;
   EventLoop::Timer expiry_timer_;

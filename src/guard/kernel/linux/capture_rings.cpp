@@ -6,7 +6,7 @@
 #include <atomic>
 #include <bit>
 
-#include "guard/kernel/linux/flow_key.h"
+#include "network_hooks/linux/flow_key.h"
 
 namespace tocsin {
 namespace {

@@ -34,6 +34,10 @@ void store_shared(Word& word, std::type_identity_t<Word> value) {
   __atomic_store_n(&word, value, __ATOMIC_RELEASE);
 }
 
+[[nodiscard]] inline __u64 to_kernel_time(TimePoint time) {
+  return std::max<std::int64_t>(time.time_since_epoch().count(), 0);
+}
+
 // A view of service_memory.h. Reading never delays a writer, and never returns a record that a
 // writer has overwritten in part.
 class CaptureRings {

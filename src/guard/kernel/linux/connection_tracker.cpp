@@ -15,6 +15,8 @@ constexpr Duration kMinQueryInterval = milliseconds(10);
 constexpr Duration kIdleQueryInterval = seconds(1);
 constexpr Duration kMaxQueryInterval = seconds(30);
 constexpr Duration kQueryTimeout = seconds(5);
+constexpr Duration kDrainPollInterval = milliseconds(5);
+constexpr Duration kDrainTimeout = seconds(5);
 constexpr Duration kReplyGracePeriod = milliseconds(20);
 constexpr Duration kResetLingerPeriod = seconds(1);
 
@@ -35,21 +37,22 @@ ConnectionTracker::ConnectionTracker(ServiceContext& service, RelayClient& relay
       handlers_(std::move(handlers)),
       timer_(service.resources.loop, [this] { handle_timeout(); }) {}
 
-void ConnectionTracker::add_packet(QueuedPacket packet, ByteView payload) {
+void ConnectionTracker::add_packet(QueuedPacket packet) {
   if (phase_ > Phase::Querying) return;
-  unqueried_bytes_ += payload.size();
+  unqueried_bytes_ += packet.get_header().payload_length;
   // If the socket has input that the stream lacks, a hole is none, and the segment is readable.
   if (!connection_ || !has_socket_ || unqueried_bytes_ > kMaxUnqueriedBytes ||
+      connection_->may_have_started_tls() ||
       connection_->get_stream().is_beyond_hole(packet.get_header().sequence))
     query_socket();
   query_interval_ = kIdleQueryInterval;
-  if (phase_ == Phase::Following) return connection_->add_packet(std::move(packet), payload);
-  waiting_packets_.push_back({std::move(packet), Bytes(payload)});
+  if (phase_ == Phase::Following) return connection_->add_packet(std::move(packet));
+  waiting_packets_.push_back(std::move(packet));
 }
 
 void ConnectionTracker::add_reset(QueuedPacket packet) {
-  if (!waiting_packets_.empty()) return waiting_packets_.push_back({std::move(packet)});
-  connection_ ? connection_->add_packet(std::move(packet), {}) : packet.accept();
+  if (!waiting_packets_.empty()) return waiting_packets_.push_back(std::move(packet));
+  connection_ ? connection_->add_packet(std::move(packet)) : packet.accept();
   query_socket();
 }
 
@@ -73,6 +76,7 @@ void ConnectionTracker::handle_socket_state(std::uint64_t request_id,
   if (phase_ != Phase::Querying || request_id != request_id_) return;
   phase_ = Phase::Following;
   has_socket_ = socket.kind != kNoConnection;
+  has_full_socket_ = socket.kind == kFullConnection;
   unqueried_bytes_ = 0;
   if (connection_ && !connection_->matches_socket(socket)) {
     connection_->repeat_packets();
@@ -85,9 +89,9 @@ void ConnectionTracker::handle_socket_state(std::uint64_t request_id,
   }
   ScreenedStream& stream = connection_->get_stream();
   if (has_socket_) stream.acknowledge(socket.receive_next);
-  for (auto& [packet, payload] : std::exchange(waiting_packets_, {})) {
+  for (QueuedPacket& packet : std::exchange(waiting_packets_, {})) {
     if (has_socket_ || !stream.is_beyond_hole(packet.get_header().sequence))
-      connection_->add_packet(std::move(packet), payload);
+      connection_->add_packet(std::move(packet));
   }
   if (stream.is_end_acknowledged() && !connection_->awaits_reply()) return handlers_.on_end();
   timer_.start(query_interval_);
@@ -95,23 +99,23 @@ void ConnectionTracker::handle_socket_state(std::uint64_t request_id,
 
 // These are retransmissions, and the FIN for a socket that the service has closed.
 void ConnectionTracker::accept_packets_without_input(const ConnectionState& socket) {
-  for (WaitingPacket& entry : std::exchange(waiting_packets_, {})) {
-    const PacketHeader& header = entry.packet.get_header();
+  for (QueuedPacket& packet : std::exchange(waiting_packets_, {})) {
+    const PacketHeader& header = packet.get_header();
     const std::uint32_t end =
         header.sequence + header.payload_length + ((header.tcp_flags & kTcpFin) != 0 ? 1 : 0);
     const bool has_input = has_socket_ ? static_cast<std::int32_t>(end - socket.receive_next) > 0
                                        : header.payload_length > 0;
     const bool is_reset = (header.tcp_flags & kTcpReset) != 0;
     (is_reset ? !waiting_packets_.empty() : has_input)
-        ? waiting_packets_.push_back(std::move(entry))
-        : entry.packet.accept();
+        ? waiting_packets_.push_back(std::move(packet))
+        : packet.accept();
   }
 }
 
 void ConnectionTracker::adopt_connection(ConnectionState socket) {
   // A SYN cookie is valid only in a packet at the start of the stream.
   if (!has_socket_) {
-    socket.receive_next = waiting_packets_.front().packet.get_header().sequence;
+    socket.receive_next = waiting_packets_.front().get_header().sequence;
     socket.initial_sequence = socket.receive_next;
   }
   connection_ = std::make_unique<ScreenedConnection>(
@@ -132,19 +136,44 @@ void ConnectionTracker::handle_outcome(ScreenedConnection::Outcome outcome) {
     abandon_connection();
     return handlers_.on_end();
   }
-  phase_ = Phase::Resetting;
-  timer_.start(connection_->awaits_reply() ? kReplyGracePeriod : Duration());
+  phase_ = connection_->awaits_reply() ? Phase::Draining : Phase::Resetting;
+  drain_deadline_ = get_current_time() + kDrainTimeout;
+  last_verdict_number_ = relay_.get_last_request_number();
+  timer_.start();
+  if (!has_full_socket_) rejected_packet_ = connection_->take_held_segment();
   waiting_packets_.clear();
   connection_.reset();
 }
 
-void ConnectionTracker::handle_timeout() {
-  if (phase_ == Phase::Reset) return handlers_.on_end();
+void ConnectionTracker::continue_reset() {
   if (phase_ == Phase::Resetting) {
     phase_ = Phase::Reset;
-    relay_.reset_connection(location_);
+    send_reset();
     return timer_.start(kResetLingerPeriod);
   }
+  const bool has_unread_input =
+      !relay_.has_handled_request(last_verdict_number_) ||
+      count_unread_tcp_bytes(relay_.get_diagnostics_socket(location_),
+                             get_service_endpoint(location_.flow).data(),
+                             get_client_endpoint(location_.flow).data()) > 0;
+  if (has_unread_input && get_current_time() < drain_deadline_)
+    return timer_.start(kDrainPollInterval);
+  phase_ = Phase::Resetting;
+  timer_.start(kReplyGracePeriod);
+}
+
+// The kernel ends a handshake silently. The listener then answers a bare acknowledgement with a
+// reset, unless that has a SYN cookie and so creates a socket.
+void ConnectionTracker::send_reset() {
+  relay_.reset_connection(location_);
+  if (!rejected_packet_) return;
+  std::exchange(rejected_packet_, std::nullopt)->accept_prefix(0);
+  relay_.reset_connection(location_);
+}
+
+void ConnectionTracker::handle_timeout() {
+  if (phase_ == Phase::Reset) return handlers_.on_end();
+  if (is_reset_pending()) return continue_reset();
   if (relay_.get_diagnostics_socket(location_) < 0) return handlers_.on_end();
   const Duration interval = std::min(2 * query_interval_, kMaxQueryInterval);
   phase_ = Phase::Following;
@@ -153,19 +182,24 @@ void ConnectionTracker::handle_timeout() {
 }
 
 void ConnectionTracker::repeat_packets() {
-  if (phase_ == Phase::Resetting) relay_.reset_connection(location_);
+  if (is_reset_pending()) send_reset();
   if (connection_) connection_->repeat_packets();
-  for (WaitingPacket& entry : std::exchange(waiting_packets_, {})) entry.packet.repeat();
+  for (QueuedPacket& packet : std::exchange(waiting_packets_, {})) packet.repeat();
 }
 
 void ConnectionTracker::abandon_connection() {
-  if (phase_ == Phase::Resetting ||
+  if (is_reset_pending() ||
       (connection_ && connection_->get_stream().has_unapproved_passed_input()))
-    relay_.reset_connection(location_);
+    send_reset();
+}
+
+bool ConnectionTracker::has_held_input() const {
+  return phase_ > Phase::Querying || !waiting_packets_.empty() ||
+         (connection_ && connection_->has_held_packet());
 }
 
 std::size_t ConnectionTracker::count_used_bytes() const {
-  return connection_ ? connection_->get_stream().count_used_bytes() : 0;
+  return connection_ ? connection_->count_used_bytes() : 0;
 }
 
 }  // namespace tocsin

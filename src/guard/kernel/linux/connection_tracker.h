@@ -20,7 +20,7 @@ class ConnectionTracker {
   ConnectionTracker(ServiceContext& service, RelayClient& relay, std::size_t listener_index,
                     const FlowLocation& location, Handlers handlers);
 
-  void add_packet(QueuedPacket packet, ByteView payload);
+  void add_packet(QueuedPacket packet);
   // It passes after the packets that have arrived before it.
   void add_reset(QueuedPacket packet);
   void add_reply(const CapturedRecord& record);
@@ -35,24 +35,37 @@ class ConnectionTracker {
   void abandon_connection();
 
   [[nodiscard]] std::size_t count_used_bytes() const;
+  // Also true while a reset is pending.
+  [[nodiscard]] bool has_held_input() const;
+  // Whether the socket, which expects receive_next, has input that bypassed the guard, and none is
+  // held.
+  [[nodiscard]] bool has_missed_input(std::uint32_t receive_next) const {
+    return connection_ && !has_held_input() &&
+           connection_->get_stream().is_beyond_hole(receive_next - 1);  // A FIN counts as a byte.
+  }
+  // 0 while it has no session.
+  [[nodiscard]] std::uint64_t get_session_id() const {
+    return connection_ ? connection_->get_session_id() : 0;
+  }
 
  private:
   enum class Phase : std::uint8_t {
     Following,
     Querying,   // New packets wait for the socket's state.
-    Resetting,  // The service may first answer the requests before the rejected one.
+    Draining,   // The service has yet to read the requests before the rejected one.
+    Resetting,  // It may still answer them.
     Reset,      // The client's remaining packets are dropped.
-  };
-
-  struct WaitingPacket {
-    QueuedPacket packet;
-    Bytes payload;
   };
 
   void accept_packets_without_input(const ConnectionState& socket);
   void adopt_connection(ConnectionState socket);
   void handle_outcome(ScreenedConnection::Outcome outcome);
   void handle_timeout();
+  [[nodiscard]] bool is_reset_pending() const {
+    return phase_ == Phase::Draining || phase_ == Phase::Resetting;
+  }
+  void continue_reset();
+  void send_reset();
 
   ServiceContext& service_;
   RelayClient& relay_;
@@ -61,11 +74,15 @@ class ConnectionTracker {
   Handlers handlers_;
   Phase phase_ = Phase::Following;
   std::unique_ptr<ScreenedConnection> connection_;
-  std::vector<WaitingPacket> waiting_packets_;
+  std::vector<QueuedPacket> waiting_packets_;
+  std::optional<QueuedPacket> rejected_packet_;  // Only if the handshake may be incomplete.
   std::uint64_t request_id_ = 0;
+  bool has_full_socket_ = false;
   bool has_socket_ = false;          // At the last query.
   std::size_t unqueried_bytes_ = 0;  // Of input since then.
   Duration query_interval_{};
+  TimePoint drain_deadline_;
+  std::uint32_t last_verdict_number_ = 0;
   EventLoop::Timer timer_;
 };
 

@@ -5,8 +5,8 @@
 
 namespace tocsin {
 
-// Limits one burst of released datagrams to half of the free space in the service's socket, which
-// leaves room for a burst that the loader is still releasing.
+// Limits one burst of released datagrams to half of the free space in the service's socket, without
+// what the earlier bursts will take. The other half is for datagrams that pass in the kernel.
 class DatagramPacer {
  public:
   // The time until the next burst.
@@ -15,13 +15,16 @@ class DatagramPacer {
   // `packet` is the first of the burst.
   DatagramPacer(const RelayClient& relay, const QueuedPacket& packet) {
     const FlowLocation location = packet.get_location();
+    // Before the query, so that a datagram that arrives meanwhile is counted.
+    const std::size_t pending_bytes = relay.estimate_pending_bytes(location.flow.service_port);
     const auto buffer = query_udp_receive_buffer(relay.get_diagnostics_socket(location),
                                                  get_client_endpoint(location.flow).data(),
                                                  get_service_endpoint(location.flow).data());
     if (!buffer) return;
+    const std::size_t used_bytes = buffer->used_bytes + pending_bytes;
     free_bytes_ =
-        (buffer->capacity_bytes - std::min(buffer->capacity_bytes, buffer->used_bytes)) / 2;
-    is_empty_ = buffer->used_bytes == 0;
+        (buffer->capacity_bytes - std::min<std::size_t>(buffer->capacity_bytes, used_bytes)) / 2;
+    is_empty_ = used_bytes == 0;
   }
 
   [[nodiscard]] bool reserve_capacity(std::size_t datagram_bytes) {

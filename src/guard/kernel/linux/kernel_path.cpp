@@ -5,6 +5,7 @@
 #include "guard/kernel/linux/packet_holder.h"
 #include "guard/kernel/linux/packet_screener.h"
 #include "guard/kernel/linux/service_policy.h"
+#include "guard/screening/admission_queue.h"
 
 namespace tocsin {
 namespace {
@@ -12,6 +13,17 @@ namespace {
 bool is_bare_syn(const PacketHeader& header) {
   return (header.tcp_flags & kTcpSyn) != 0 && header.payload_length == 0;
 }
+
+class QueuedConnection final : public AdmissionQueue::Connection {
+ public:
+  QueuedConnection(QueuedPacket packet, std::function<void(QueuedPacket)> on_start)
+      : packet_(std::move(packet)), on_start_(std::move(on_start)) {}
+  void start_connection(std::uint64_t /*admission_id*/) override { on_start_(std::move(packet_)); }
+
+ private:
+  QueuedPacket packet_;
+  std::function<void(QueuedPacket)> on_start_;
+};
 
 // What exists once the loader has supplied the service's memory.
 class Attachment {
@@ -22,20 +34,42 @@ class Attachment {
         ports_(ports),
         relay_(relay),
         rings_(rings),
-        reader_(service, ports, rings),
-        holder_(service, relay, rings.get_control(), [this](const PacketHeader& header) {
-          return admit_packet(header) == Admission::Hold;
-        }) {}
+        bypass_(rings.get_control().bypass),
+        reader_(service, ports, rings, relay.get_tls_secrets()),
+        holder_(
+            service, relay, rings.get_control(),
+            [this](const PacketHeader& header) { return admit_packet(header) == Admission::Hold; },
+            std::bind_front(&Attachment::pass_datagram, this)) {}
 
   CaptureReader& get_reader() { return reader_; }
   PacketHolder& get_holder() { return holder_; }
+  BypassWriter& get_bypass() { return bypass_; }
+  [[nodiscard]] std::uint64_t get_input_count() const {
+    return load_shared(rings_.get_control().counters.input_packet_count);
+  }
+  void bypass_session(std::uint64_t session_id) {
+    if (screener_) screener_->bypass_session(session_id);
+  }
+  void queue_connections_until(TimePoint deadline) {
+    store_shared(rings_.get_control().policy.connection_deadline_ns, to_kernel_time(deadline));
+  }
+  void revoke_bypasses() {
+    bypass_.remove_all_flows();
+    if (screener_) screener_->cancel_bypass_requests();
+  }
   void end_sessions() {
     screener_.reset();
     inspector_.reset();
   }
 
   void publish_state() {
-    write_service_policy(service_, ports_, rings_.get_control().policy);
+    bypass_.set_enabled(service_.has_backend());
+    holder_.prepare_release();
+    // Without a loader a closed gate drops input, so a starting agent leaves the previous one's
+    // lease.
+    if (relay_.has_channel() || service_.gate.has_filters ||
+        service_.settings.mode == GuardMode::Observe)
+      write_service_policy(service_, ports_, rings_.get_control().policy);
     holder_.release_input();
     const GateState gate =
         service_.gate.get_state(service_.settings.gate_policy, get_current_time());
@@ -47,23 +81,17 @@ class Attachment {
     if (!inspector_) inspector_.emplace(service_, relay_, ports_, rings_);
   }
 
-  void handle_packet(QueuedPacket packet, std::optional<ByteView> payload) {
+  void handle_packet(QueuedPacket packet) {
     const PacketHeader& header = packet.get_header();
     if ((header.tcp_flags & kTcpReset) != 0) return handle_reset(std::move(packet));
     const Admission admission = admit_packet(header);
     if (admission == Admission::Hold) return holder_.hold_input(std::move(packet));
-    if (is_bare_syn(header)) return holder_.hold_connection(std::move(packet));
-    if (admission == Admission::Serve) return packet.accept();
-    // After TCP Fast Open has failed, the client sends its data again behind the handshake.
-    if (!payload || (header.tcp_flags & kTcpSyn) != 0) return;
-    // TCP removes an urgent byte from the stream, which no replay does. So it is unscreened input.
-    if ((header.tcp_flags & kTcpUrgent) != 0) {
-      if (!service_.screening.get_policy().is_covered) return;
-      ++service_.counters.unscreened_frame_count;
-    }
-    if (!screener_) screener_.emplace(service_, relay_, rings_);
-    const std::size_t listener_index = find_screened_listener(header).value();
-    screener_->add_packet(std::move(packet), *payload, listener_index);
+    if (is_bare_syn(header)) return handle_connection(std::move(packet));
+    const bool is_unscreened = admission == Admission::Serve || has_missed_bypass(packet);
+    if (header.protocol == kIpProtocolUdp && (is_unscreened || holder_.has_datagram_backlog()))
+      return holder_.release_datagram(std::move(packet));
+    if (!is_unscreened) return screen_packet(std::move(packet));
+    admission == Admission::Serve ? packet.accept() : packet.repeat();
   }
 
   void handle_socket_state(const RelayReply& reply) {
@@ -78,6 +106,8 @@ class Attachment {
     counters.input_bytes = load_shared(kernel.input_bytes);
     counters.output_bytes = load_shared(kernel.output_bytes);
     counters.would_hold_count = load_shared(kernel.would_hold_count);
+    counters.unscreened_frame_count += load_shared(kernel.bypassed_packet_count);
+    counters.lost_input_count = load_shared(kernel.lost_input_count);
     counters.denied_count = load_shared(kernel.denied_count);
     counters.backstop_drop_count = load_shared(kernel.backstop_drop_count);
     counters.capture_gap_count += load_shared(kernel.uncaptured_packet_count);
@@ -86,6 +116,50 @@ class Attachment {
   }
 
  private:
+  void pass_datagram(QueuedPacket packet) {
+    if (admit_packet(packet.get_header()) == Admission::Serve) return packet.accept();
+    if (!has_missed_bypass(packet)) return screen_packet(std::move(packet));
+    ++service_.counters.unscreened_frame_count;
+    packet.accept();
+  }
+
+  void screen_packet(QueuedPacket packet) {
+    const PacketHeader& header = packet.get_header();
+    // After TCP Fast Open has failed, the client sends its data again behind the handshake.
+    if (!packet.get_payload() || (header.tcp_flags & kTcpSyn) != 0) return;
+    // TCP removes an urgent byte from the stream, which no replay does. So it is unscreened input.
+    if ((header.tcp_flags & kTcpUrgent) != 0) {
+      if (!service_.screening.get_coverage().is_covered) return;
+      ++service_.counters.unscreened_frame_count;
+    }
+    if (!screener_) screener_.emplace(service_, relay_, rings_, bypass_);
+    const std::size_t listener_index = find_screened_listener(header).value();
+    screener_->add_packet(std::move(packet), listener_index);
+  }
+
+  // Whether the kernel, which has queued the packet, would now let it bypass the guard.
+  [[nodiscard]] bool has_missed_bypass(const QueuedPacket& packet) const {
+    const PacketHeader& header = packet.get_header();
+    const TimePoint current_time = get_current_time();
+    return bypass_.may_bypass(header, current_time) &&
+           !(screener_ && screener_->has_session(packet)) &&
+           service_.gate.admit_client(service_.settings, get_client_endpoint(header.flow).address(),
+                                      current_time) == Admission::Serve;
+  }
+
+  void handle_connection(QueuedPacket packet) {
+    const asio::ip::address client = get_client_endpoint(packet.get_header().flow).address();
+    if (!service_.screening.must_limit_connections(client, get_current_time()))
+      return holder_.hold_connection(std::move(packet));
+    const auto start_connection = [this](QueuedPacket request) {
+      admit_packet(request.get_header()) == Admission::Hold
+          ? holder_.hold_input(std::move(request))
+          : holder_.hold_connection(std::move(request));
+    };
+    admission_queue_.add_connection(
+        client, std::make_unique<QueuedConnection>(std::move(packet), start_connection));
+  }
+
   // It waits only behind the input of its own connection.
   void handle_reset(QueuedPacket packet) {
     if (holder_.has_segment(packet.get_header().flow)) return holder_.hold_input(std::move(packet));
@@ -118,8 +192,10 @@ class Attachment {
   const PortTable& ports_;
   RelayClient& relay_;
   CaptureRings rings_;
+  BypassWriter bypass_;
   CaptureReader reader_;
   PacketHolder holder_;
+  AdmissionQueue admission_queue_{service_};
   std::optional<PacketScreener> screener_;
   std::optional<CaptureInspector> inspector_;
 };
@@ -133,17 +209,16 @@ class LinuxKernelPath final : public KernelPath {
     update_ports();
   }
 
-  // The packets of the previous channel stay in the kernel, and the loader has them queued again.
   Result<> open_channel(FileDescriptor channel) override {
+    relay_.close_channel();
     attachment_.reset();
-    relay_.emplace(service_, make_handlers());
-    return relay_->open(std::move(channel));
+    return relay_.open_channel(std::move(channel));
   }
 
   void handle_service_start(const std::vector<ListenerSettings>& ports) override {
     if (!ports.empty()) reported_ports_ = ports;
     update_ports();
-    if (relay_) relay_->scan_sockets();
+    relay_.scan_sockets();
     if (attachment_) attachment_->get_holder().handle_service_start();
   }
 
@@ -151,30 +226,77 @@ class LinuxKernelPath final : public KernelPath {
     if (attachment_) attachment_->publish_state();
   }
 
+  void bypass_session(std::uint64_t session_id) override {
+    if (attachment_) attachment_->bypass_session(session_id);
+  }
+
+  void bypass_all_until(TimePoint deadline) override {
+    if (attachment_) attachment_->get_bypass().set_deadline(deadline);
+  }
+
+  void bypass_known_until(TimePoint deadline) override {
+    if (attachment_) attachment_->get_bypass().set_known_deadline(deadline);
+  }
+
+  void revoke_bypasses() override {
+    if (attachment_) attachment_->revoke_bypasses();
+  }
+
+  void set_attackers(std::span<const asio::ip::address> addresses) override {
+    attackers_.assign(addresses.begin(), addresses.end());
+    if (attachment_) attachment_->get_bypass().set_attackers(addresses);
+  }
+
+  void set_known_addresses(std::span<const asio::ip::address> addresses) override {
+    known_addresses_.assign(addresses.begin(), addresses.end());
+    if (attachment_) attachment_->get_bypass().set_known_clients(addresses);
+  }
+
+  void queue_connections_until(TimePoint deadline) override {
+    if (attachment_) attachment_->queue_connections_until(deadline);
+  }
+
+  std::uint64_t get_input_count() const override {
+    return attachment_ ? attachment_->get_input_count() : 0;
+  }
+
   std::vector<ObservedSession> get_recent_sessions() override {
     if (!attachment_) return {};
     return attachment_->get_reader().get_recent_sessions();
   }
 
+  std::vector<ObservedSession> get_suspect_sessions(const std::vector<Bytes>& hints) override {
+    if (!attachment_) return {};
+    return attachment_->get_reader().get_suspect_sessions(hints);
+  }
+
   void fill_status(GuardServiceStatus& status) const override {
-    status.listen_error = relay_ ? relay_->get_error() : "the loader has not attached the service";
+    status.listen_error = relay_.get_error();
     if (attachment_) attachment_->fill_status(status);
   }
 
  private:
   RelayClient::Handlers make_handlers() {
     return {[this](const CaptureRings& rings) {
-              attachment_.emplace(service_, ports_, *relay_, rings).publish_state();
+              attachment_.emplace(service_, ports_, relay_, rings);
+              attachment_->get_bypass().set_attackers(attackers_);
+              attachment_->get_bypass().set_known_clients(known_addresses_);
+              attachment_->publish_state();
             },
-            [this](QueuedPacket packet, std::optional<ByteView> payload) {
-              attachment_->handle_packet(std::move(packet), payload);
+            [this](QueuedPacket packet) { attachment_->handle_packet(std::move(packet)); },
+            [this](QueuedPacket packet) {
+              attachment_->get_holder().release_datagram(std::move(packet));
             },
             [this](const RelayReply& reply) { attachment_->handle_socket_state(reply); },
-            [this] { attachment_->get_reader().handle_sample_notification(); }};
+            [this] { attachment_->get_reader().handle_sample_notification(); },
+            [this] {
+              update_ports();
+              publish_state();
+            }};
   }
 
   void update_ports() {
-    PortTable ports(configured_settings_, reported_ports_);
+    PortTable ports(configured_settings_, reported_ports_, relay_.get_tls_secrets().has_table());
     // A session keeps its listener index, so those must stay valid.
     const auto& previous = ports_.get_ports();
     const bool keeps_indices =
@@ -188,7 +310,10 @@ class LinuxKernelPath final : public KernelPath {
   GuardServiceSettings configured_settings_;
   std::vector<ListenerSettings> reported_ports_;
   PortTable ports_;
-  std::optional<RelayClient> relay_;
+  // For the next attachment.
+  std::vector<asio::ip::address> attackers_;
+  std::vector<asio::ip::address> known_addresses_;
+  RelayClient relay_{service_, make_handlers()};
   std::optional<Attachment> attachment_;
 };
 

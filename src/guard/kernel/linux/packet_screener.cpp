@@ -4,31 +4,40 @@ namespace tocsin {
 namespace {
 
 // No event announces a record. Each packet reads the new ones, and so does a timer, whose interval
-// doubles while there are none.
+// doubles while the sessions have none.
 constexpr Duration kMinPollInterval = std::chrono::milliseconds(2);
 constexpr Duration kMaxPollInterval = std::chrono::seconds(2);
+constexpr Duration kBypassRetryInterval = std::chrono::milliseconds(1);
+
+std::pair<Protocol, FlowKey> get_record_key(const CaptureRecord& header) {
+  return {header.kind >= kDatagramRecord ? Protocol::Udp : Protocol::Tcp, header.flow};
+}
 
 }  // namespace
 
-PacketScreener::PacketScreener(ServiceContext& service, RelayClient& relay, CaptureRings rings)
+PacketScreener::PacketScreener(ServiceContext& service, RelayClient& relay, CaptureRings rings,
+                               BypassWriter& bypass)
     : service_(service),
       relay_(relay),
       rings_(std::move(rings)),
+      bypass_(bypass),
       cursors_(rings_.get_cursors()),
-      poll_timer_(service.resources.loop, [this] { poll_capture(); }) {}
+      poll_timer_(service.resources.loop, [this] { poll_capture(); }),
+      bypass_timer_(service.resources.loop, [this] { start_bypasses(); }) {}
 
 PacketScreener::~PacketScreener() {
   for (auto& [key, entry] : sessions_)
     entry.connection ? entry.connection->repeat_packets() : entry.flow->repeat_packets();
 }
 
-void PacketScreener::add_packet(QueuedPacket packet, ByteView payload, std::size_t listener_index) {
+void PacketScreener::add_packet(QueuedPacket packet, std::size_t listener_index) {
   follow_capture();
   const Key key(packet.get_protocol(), packet.get_header().flow);
   Entry& entry = find_or_create_session(packet, listener_index);
   input_order_.splice(input_order_.end(), input_order_, entry.position);
-  entry.connection ? entry.connection->add_packet(std::move(packet), payload)
-                   : entry.flow->add_packet(std::move(packet), payload);
+  entry.connection ? entry.connection->add_packet(std::move(packet))
+                   : entry.flow->add_packet(std::move(packet));
+  index_session(key, entry);
   account_memory(key);
   if (std::exchange(poll_interval_, kMinPollInterval) != kMinPollInterval)
     poll_timer_.start(kMinPollInterval);
@@ -45,7 +54,38 @@ void PacketScreener::handle_socket_state(const RelayReply& reply) {
   const Key key(Protocol::Tcp, reply.flow);
   if (const auto entry = sessions_.find(key); entry != sessions_.end())
     entry->second.connection->handle_socket_state(reply.id, reply.connection);
+  if (const auto entry = sessions_.find(key); entry != sessions_.end())
+    index_session(key, entry->second);
   account_memory(key);
+}
+
+// A tracker starts a new session whenever it adopts its connection.
+void PacketScreener::index_session(const Key& key, Entry& entry) {
+  const std::uint64_t session_id =
+      entry.connection ? entry.connection->get_session_id() : entry.flow->get_session_id();
+  if (session_id == entry.session_id) return;
+  keys_by_session_id_.erase(std::exchange(entry.session_id, session_id));
+  if (session_id != 0) keys_by_session_id_.emplace(session_id, key);
+}
+
+void PacketScreener::bypass_session(std::uint64_t session_id) {
+  bypass_requests_.insert(session_id);
+  bypass_timer_.start();
+}
+
+void PacketScreener::start_bypasses() {
+  for (const std::uint64_t session_id : std::exchange(bypass_requests_, {})) {
+    const auto position = keys_by_session_id_.find(session_id);
+    if (position == keys_by_session_id_.end()) continue;
+    const Key key = position->second;
+    const Entry& entry = sessions_.at(key);
+    if (entry.connection ? entry.connection->has_held_input() : entry.flow->has_held_input()) {
+      bypass_requests_.insert(session_id);
+    } else if (bypass_.add_flow(key.second, entry.connection ? kIpProtocolTcp : kIpProtocolUdp)) {
+      erase_session(key);
+    }
+  }
+  if (!bypass_requests_.empty()) bypass_timer_.start(kBypassRetryInterval);
 }
 
 PacketScreener::Entry& PacketScreener::find_or_create_session(const QueuedPacket& packet,
@@ -71,6 +111,7 @@ PacketScreener::Entry& PacketScreener::find_or_create_session(const QueuedPacket
 void PacketScreener::erase_session(Key key) {
   const auto node = sessions_.extract(key);
   stream_bytes_ -= node.mapped().accounted_bytes;
+  keys_by_session_id_.erase(node.mapped().session_id);
   input_order_.erase(node.mapped().position);
 }
 
@@ -88,32 +129,45 @@ void PacketScreener::account_memory(const Key& key) {
   }
 }
 
-void PacketScreener::follow_capture() {
+bool PacketScreener::follow_capture() {
   const RingCursors end = rings_.get_cursors();
-  if (end == cursors_) return;
+  const RingCursors begin = std::exchange(cursors_, end);
+  if (begin == end || sessions_.empty()) return false;
   std::vector<CapturedRecord> records;
   const bool is_complete = rings_.copy_records(
-      std::exchange(cursors_, end), end,
-      [](const CaptureRecord& header) {
-        return header.kind == kReplyRecord || header.kind == kDatagramReplyRecord ||
-               header.kind == kOpenRecord || header.kind == kCloseRecord;
+      begin, end,
+      [this](const CaptureRecord& header) {
+        return (header.kind == kReplyRecord || header.kind == kDatagramReplyRecord ||
+                header.kind == kOpenRecord || header.kind == kCloseRecord) &&
+               sessions_.contains(get_record_key(header));
       },
       records);
   sort_records(records);
   for (const CapturedRecord& record : records) handle_record(record);
-  if (is_complete) return;
-  for (auto& [key, entry] : sessions_) {
-    if (entry.connection) entry.connection->query_socket();
+  if (!is_complete) {
+    for (auto& [key, entry] : sessions_) {
+      if (entry.connection) entry.connection->query_socket();
+    }
   }
+  return !records.empty();
 }
 
 void PacketScreener::handle_record(const CapturedRecord& record) {
   const __u8 kind = record.header.kind;
-  const Key key(kind == kDatagramReplyRecord ? Protocol::Udp : Protocol::Tcp, record.header.flow);
+  const Key key = get_record_key(record.header);
   const auto position = sessions_.find(key);
   if (position == sessions_.end()) return;
   const Entry& entry = position->second;
-  if (kind == kDatagramReplyRecord) return entry.flow->add_reply(record);
+  // Without its input, a session's replies would only cost time.
+  if (kind == kDatagramReplyRecord) {
+    entry.flow->add_reply(record);
+    if (!entry.flow->has_held_input() &&
+        bypass_.may_bypass({.flow = key.second, .protocol = kIpProtocolUdp}, record.get_time()))
+      erase_session(key);
+    return;
+  }
+  if (kind == kReplyRecord && entry.connection->has_missed_input(record.header.sequence))
+    return erase_session(key);
   if (kind == kCloseRecord) return entry.connection->query_socket();
   if (kind == kReplyRecord) {
     entry.connection->add_reply(record);
@@ -125,16 +179,18 @@ void PacketScreener::handle_record(const CapturedRecord& record) {
 }
 
 void PacketScreener::poll_capture() {
-  const RingCursors previous_cursors = cursors_;
-  follow_capture();
-  poll_interval_ = 2 * (cursors_ == previous_cursors ? poll_interval_ : kMinPollInterval);
+  poll_interval_ = 2 * (follow_capture() ? kMinPollInterval : poll_interval_);
   if (!sessions_.empty() && poll_interval_ <= kMaxPollInterval) poll_timer_.start(poll_interval_);
 }
 
 std::vector<CapturedSession> PacketScreener::read_history(const FlowKey& flow,
                                                           const ConnectionState& socket) const {
   RingCursors begin = rings_.get_oldest_cursors(cursors_);
-  if (socket.receive_next == socket.initial_sequence) begin[kMainRing] = cursors_[kMainRing];
+  if (socket.receive_next == socket.initial_sequence) {
+    begin[kMainRing] = cursors_[kMainRing];
+    if (cursors_[kHeadRing] - socket.head_record_number < cursors_[kHeadRing] - begin[kHeadRing])
+      begin[kHeadRing] = socket.head_record_number;
+  }
   std::vector<CapturedRecord> records;
   rings_.copy_records(
       begin, cursors_,

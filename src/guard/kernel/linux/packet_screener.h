@@ -2,7 +2,10 @@
 
 #include <list>
 #include <map>
+#include <set>
+#include <unordered_map>
 
+#include "guard/kernel/linux/bypass_writer.h"
 #include "guard/kernel/linux/connection_tracker.h"
 #include "guard/kernel/linux/screened_flow.h"
 
@@ -16,15 +19,24 @@ class PacketScreener {
  public:
   static constexpr std::size_t kMaxStreamBytes = std::size_t{64} << 20;
 
-  PacketScreener(ServiceContext& service, RelayClient& relay, CaptureRings rings);
+  PacketScreener(ServiceContext& service, RelayClient& relay, CaptureRings rings,
+                 BypassWriter& bypass);
   PacketScreener(const PacketScreener&) = delete;
   PacketScreener& operator=(const PacketScreener&) = delete;
   // The held packets are queued again.
   ~PacketScreener();
 
-  void add_packet(QueuedPacket packet, ByteView payload, std::size_t listener_index);
+  // Requires packet.get_payload().
+  void add_packet(QueuedPacket packet, std::size_t listener_index);
   void add_reset(QueuedPacket packet);
   void handle_socket_state(const RelayReply& reply);
+
+  [[nodiscard]] bool has_session(const QueuedPacket& packet) const {
+    return sessions_.contains({packet.get_protocol(), packet.get_header().flow});
+  }
+  // As in KernelPath.
+  void bypass_session(std::uint64_t session_id);
+  void cancel_bypass_requests() { bypass_requests_.clear(); }
 
  private:
   using Key = std::pair<Protocol, FlowKey>;
@@ -34,12 +46,16 @@ class PacketScreener {
     std::unique_ptr<ScreenedFlow> flow;
     std::list<Key>::iterator position;
     std::size_t accounted_bytes = 0;
+    std::uint64_t session_id = 0;  // As in keys_by_session_id_.
   };
 
   Entry& find_or_create_session(const QueuedPacket& packet, std::size_t listener_index);
   void erase_session(Key key);
+  void index_session(const Key& key, Entry& entry);
+  void start_bypasses();
   void account_memory(const Key& key);
-  void follow_capture();
+  // Returns whether a record belonged to a session.
+  bool follow_capture();
   void handle_record(const CapturedRecord& record);
   void poll_capture();
   [[nodiscard]] std::vector<CapturedSession> read_history(const FlowKey& flow,
@@ -48,12 +64,16 @@ class PacketScreener {
   ServiceContext& service_;
   RelayClient& relay_;
   CaptureRings rings_;
+  BypassWriter& bypass_;
   RingCursors cursors_;  // The sessions have been given the records before them.
   std::map<Key, Entry> sessions_;
   std::list<Key> input_order_;  // The session with the oldest input is first.
+  std::unordered_map<std::uint64_t, Key> keys_by_session_id_;
+  std::set<std::uint64_t> bypass_requests_;  // The IDs of sessions that may still hold input.
   std::size_t stream_bytes_ = 0;
   Duration poll_interval_{};
   EventLoop::Timer poll_timer_;
+  EventLoop::Timer bypass_timer_;
 };
 
 }  // namespace tocsin

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "guard/kernel/linux/relay_client.h"
+#include "guard/kernel/linux/tls_input.h"
 #include "guard/proxy/client_session.h"
 #include "platform/clock.h"
 
@@ -12,23 +13,34 @@ namespace tocsin {
 class PacketSession : public ClientSession {
  public:
   void add_reply(const CapturedRecord& record) {
+    const std::optional<Bytes> plaintext = tls_ ? tls_->decrypt_reply(record.data) : std::nullopt;
+    if (tls_ && !plaintext) return;
+    has_server_hello_ |=
+        !tls_ && tls::is_server_response(record.data) && relay_.get_tls_secrets().has_table();
     // Screening measures the service's latency up to now, and the record is read later.
     LoggedSession& session = inspector_.get_session();
     if (!session.is_answered)
       session.last_input_time += std::max(Duration(), get_current_time() - record.get_time());
-    inspector_.add_output(record.data);
+    inspector_.add_output(plaintext ? *plaintext : record.data);
     session.is_answered = true;
   }
+
+  [[nodiscard]] std::uint64_t get_session_id() const { return inspector_.get_session().session_id; }
 
  protected:
   PacketSession(ServiceContext& service, RelayClient& relay, std::size_t listener_index,
                 const FlowLocation& location)
       : ClientSession(service, listener_index, get_client_endpoint(location.flow)),
         relay_(relay),
-        location_(location) {}
+        location_(location) {
+    if (get_listener().uses_tls)
+      tls_.emplace(relay.get_tls_secrets(), inspector_, service.counters);
+  }
 
   RelayClient& relay_;
   FlowLocation location_;
+  std::optional<TlsInput> tls_;
+  bool has_server_hello_ = false;  // In what is still treated as plain text.
 };
 
 }  // namespace tocsin

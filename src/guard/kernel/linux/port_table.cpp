@@ -6,7 +6,9 @@
 
 namespace tocsin {
 
-PortTable::PortTable(const GuardServiceSettings& configured, std::vector<ListenerSettings> ports) {
+PortTable::PortTable(const GuardServiceSettings& configured, std::vector<ListenerSettings> ports,
+                     bool has_tls_secrets)
+    : has_tls_secrets_(has_tls_secrets) {
   for (std::size_t index = 0; index < configured.count_listeners(); ++index)
     ports_.push_back(configured.get_listener(index));
   ports.resize(std::min(ports.size(), kMaxListenerCount));
@@ -15,9 +17,9 @@ PortTable::PortTable(const GuardServiceSettings& configured, std::vector<Listene
     if (!index) index = find_listener(port.protocol, 0);
     port.framing = port.protocol == Protocol::Udp ? Framing::Datagram : Framing::Stream;
     if (!index) continue;
-    const Endpoint listen = port.listen;
-    port = ports_[*index];
-    port.listen = listen;
+    const ListenerSettings reported = std::exchange(port, ports_[*index]);
+    port.listen = reported.listen;
+    port.uses_tls |= reported.uses_tls;
   }
   if (!ports.empty()) ports_ = std::move(ports);
 }
@@ -28,6 +30,8 @@ void PortTable::replace_listeners(GuardServiceSettings& settings) const {
   settings.listen = first.listen;
   settings.framing = first.framing;
   settings.length_prefix = first.length_prefix;
+  if (first.uses_tls != settings.tls.has_value())
+    settings.tls = first.uses_tls ? std::optional(tls::Identity()) : std::nullopt;
   settings.extra_listeners.assign(ports_.begin() + 1, ports_.end());
 }
 

@@ -13,15 +13,19 @@ class PortTable {
   PortTable() = default;
   // Each port takes its framing from the configured listener with the same protocol and number, or
   // else from one without a number. Without `ports`, the configured listeners are the ports.
-  PortTable(const GuardServiceSettings& configured, std::vector<ListenerSettings> ports);
+  PortTable(const GuardServiceSettings& configured, std::vector<ListenerSettings> ports,
+            bool has_tls_secrets = false);
 
   // Makes the ports the listeners of `settings`.
   void replace_listeners(GuardServiceSettings& settings) const;
 
   [[nodiscard]] std::optional<std::size_t> find_listener(Protocol protocol,
                                                          std::uint16_t port) const;
+  [[nodiscard]] bool uses_tls(std::size_t listener_index) const {
+    return listener_index < ports_.size() && ports_[listener_index].uses_tls;
+  }
   [[nodiscard]] bool has_plain_text(std::size_t listener_index) const {
-    return listener_index >= ports_.size() || !ports_[listener_index].uses_tls;
+    return has_tls_secrets_ || !uses_tls(listener_index);
   }
   [[nodiscard]] const std::vector<ListenerSettings>& get_ports() const { return ports_; }
 
@@ -29,6 +33,7 @@ class PortTable {
 
  private:
   std::vector<ListenerSettings> ports_;
+  bool has_tls_secrets_ = false;
 };
 
 }  // namespace tocsin

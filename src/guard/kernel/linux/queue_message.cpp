@@ -2,25 +2,23 @@
 
 #include <libmnl/libmnl.h>
 #include <netinet/in.h>
+#include <netinet/ip.h>
+#include <netinet/ip6.h>
+#include <netinet/tcp.h>
 
 extern "C" {
 #include <libnetfilter_queue/libnetfilter_queue.h>
+#include <libnetfilter_queue/libnetfilter_queue_ipv4.h>
+#include <libnetfilter_queue/libnetfilter_queue_tcp.h>
 }
 
 #include <array>
 
 #include "guard/kernel/linux/capture_rings.h"
-#include "guard/kernel/linux/flow_key.h"
+#include "network_hooks/linux/flow_key.h"
 
 namespace tocsin {
 namespace {
-
-long read_packet_bytes(const void* source, __u32 offset, void* destination, __u32 length) {
-  const ByteView bytes = *static_cast<const ByteView*>(source);
-  if (std::size_t{offset} + length > bytes.size()) return -1;
-  std::memcpy(destination, bytes.data() + offset, length);
-  return 0;
-}
 
 std::uint32_t read_number(const nlattr* attribute, std::uint32_t default_value) {
   return attribute != nullptr && mnl_attr_get_payload_len(attribute) >= sizeof(std::uint32_t)
@@ -46,11 +44,43 @@ std::optional<QueueMessage> parse_queue_message(ByteView message) {
   }
   result.packet_length = std::max<std::uint32_t>(read_number(attributes[NFQA_CAP_LEN], 0),
                                                  static_cast<std::uint32_t>(result.bytes.size()));
-  if (PacketHeader packet{}; parse_packet_header(read_packet_bytes, &result.bytes,
-                                                 result.packet_length, 1, &packet) != 0 &&
-                             packet.payload_offset <= result.bytes.size())
-    result.header = packet;
+  result.header = parse_input_packet(result.bytes, result.packet_length);
   return result;
+}
+
+// An error repeats the request.
+std::optional<std::uint32_t> parse_failed_verdict(ByteView message) {
+  struct VerdictError {
+    nlmsghdr header;
+    nlmsgerr error;
+    nfgenmsg queue;
+    nlattr attribute;
+    nfqnl_msg_verdict_hdr verdict;
+  } body{};
+  if (message.size() < sizeof(body)) return std::nullopt;
+  std::memcpy(&body, message.data(), sizeof(body));
+  if (body.header.nlmsg_type != NLMSG_ERROR || body.error.error != -ENOENT ||
+      body.error.msg.nlmsg_type != (NFNL_SUBSYS_QUEUE << 8 | NFQNL_MSG_VERDICT) ||
+      body.attribute.nla_type != NFQA_VERDICT_HDR)
+    return std::nullopt;
+  return ntohl(body.verdict.id);
+}
+
+void truncate_segment(Bytes& packet, std::size_t packet_bytes) {
+  const ByteView view = packet;
+  PacketHeader header{};
+  auto* segment =
+      reinterpret_cast<tcphdr*>(&packet[parse_ip_header(read_view_bytes, &view, 1, &header)]);
+  packet.resize(packet_bytes);
+  segment->th_flags &= ~TH_FIN;
+  if (auto* ipv4 = reinterpret_cast<iphdr*>(packet.data()); ipv4->version == IPVERSION) {
+    ipv4->tot_len = htons(packet_bytes);
+    nfq_ip_set_checksum(ipv4);
+    return nfq_tcp_compute_checksum_ipv4(segment, ipv4);
+  }
+  auto* ipv6 = reinterpret_cast<ip6_hdr*>(packet.data());
+  ipv6->ip6_plen = htons(packet_bytes - sizeof(*ipv6));
+  nfq_tcp_compute_checksum_ipv6(segment, ipv6);
 }
 
 std::optional<Bytes> find_packet_tail(const ServiceControl& control, std::uint32_t first_number,
@@ -65,7 +95,8 @@ std::optional<Bytes> find_packet_tail(const ServiceControl& control, std::uint32
   std::optional<Bytes> result;
   for (std::uint32_t number = first_number; number != end_number; ++number) {
     const PacketTail& tail = control.packet_tails[number % kPacketTailCount];
-    if (load_shared(tail.commit_number) != number + 1 || tail.flow != message.header->flow ||
+    if (load_shared(tail.commit_number) != number + 1 ||
+        tail.client_port != message.header->flow.client_port ||
         tail.end_sequence != message.header->sequence + message.header->payload_length ||
         tail.length != length)
       continue;

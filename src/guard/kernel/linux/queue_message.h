@@ -19,6 +19,12 @@ struct QueueMessage {
 // `message` is one netlink message, aligned to 4 bytes. Returns nothing unless it holds a packet.
 [[nodiscard]] std::optional<QueueMessage> parse_queue_message(ByteView message);
 
+// Returns the packet's ID if `message` says that the queue had no such packet for a verdict.
+[[nodiscard]] std::optional<std::uint32_t> parse_failed_verdict(ByteView message);
+
+// Cuts an IP packet with a TCP segment within its payload, and removes its FIN.
+void truncate_segment(Bytes& packet, std::size_t packet_bytes);
+
 // Returns the bytes that NFQUEUE has cut off the packet, from the entries of ServiceControl::
 // packet_tails since first_number. Returns nothing if they are missing or ambiguous.
 [[nodiscard]] std::optional<Bytes> find_packet_tail(const ServiceControl& control,

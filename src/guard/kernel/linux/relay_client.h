@@ -1,95 +1,75 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
-#include <memory>
 #include <optional>
 #include <vector>
 
 #include "guard/kernel/linux/capture_rings.h"
-#include "guard/kernel/linux/flow_key.h"
 #include "guard/kernel/linux/queue_message.h"
+#include "guard/kernel/linux/queued_packet.h"
+#include "guard/kernel/linux/relay_channel.h"
+#include "guard/kernel/linux/tls_secrets.h"
 #include "guard/service_context.h"
-#include "network_hooks/linux/relay_protocol.h"
 
 namespace tocsin {
 
-class RelayClient;
-
-// Where the packets of one client socket arrive.
-struct FlowLocation {
-  std::uint64_t namespace_cookie = 0;
-  std::uint32_t interface_index = 0;
-  FlowKey flow{};
-};
-
-// A packet that waits in the kernel for exactly one verdict. Destruction drops it.
-class QueuedPacket {
- public:
-  QueuedPacket(RelayClient& relay, std::uint64_t namespace_cookie, const QueueMessage& message);
-
-  void accept() { send_verdict(RelayRequest::Type::Accept); }
-  // The kernel decides again whether the packet must wait, and then queues it anew.
-  void repeat() { send_verdict(RelayRequest::Type::Repeat); }
-
-  [[nodiscard]] const PacketHeader& get_header() const { return state_->header; }
-  [[nodiscard]] Protocol get_protocol() const {
-    return get_header().protocol == kIpProtocolUdp ? Protocol::Udp : Protocol::Tcp;
-  }
-  [[nodiscard]] FlowLocation get_location() const {
-    return {state_->namespace_cookie, state_->interface_index, get_header().flow};
-  }
-
- private:
-  struct State {
-    ~State();
-
-    RelayClient& relay;
-    std::uint64_t namespace_cookie;
-    std::uint32_t packet_id;
-    std::uint32_t interface_index;
-    PacketHeader header;
-    RelayRequest::Type verdict = RelayRequest::Type::Drop;
-  };
-
-  void send_verdict(RelayRequest::Type verdict) {
-    state_->verdict = verdict;
-    state_.reset();
-  }
-
-  std::unique_ptr<State> state_;
-};
-
 // The guard's end of relay_protocol.h, and the reader of the service's queues. It outlives its
-// packets. Requests are sent in order, at the end of the event loop's iteration.
-// Bounds: waiting packets use at most kMaxQueuedBytes. Beyond half of that, one client address
-// gets a 64th. The excess is dropped.
+// packets.
+//
+// The kernel discards all queued packets when the loader ends or any base chain of the firewall is
+// deleted. TCP sends its packets again. Of a datagram that is to pass, this object keeps a copy
+// until the kernel has taken the verdict, and otherwise has the loader inject it.
+//
+// Bounds: waiting packets and those copies use at most kMaxQueuedBytes. Beyond half of that, one
+// client address gets a 64th. The excess is dropped.
 class RelayClient {
  public:
   static constexpr std::size_t kMaxQueuedBytes = std::size_t{48} << 20;
 
   struct Handlers {
-    std::function<void(const CaptureRings&)> on_memory;  // Once, before the others.
-    // The payload is absent if its end is unknown.
-    std::function<void(QueuedPacket, std::optional<ByteView> payload)> on_packet;
+    std::function<void(const CaptureRings&)> on_memory;  // For each channel, before the others.
+    std::function<void(QueuedPacket)> on_packet;
+    // A datagram whose verdict came too late. Accepting or repeating it injects it.
+    std::function<void(QueuedPacket)> on_discarded_datagram;
     std::function<void(const RelayReply&)> on_connection;
     std::function<void()> on_sample;
+    std::function<void()> on_tls_secrets;
   };
 
   RelayClient(ServiceContext& service, Handlers handlers);
 
-  [[nodiscard]] Result<> open(FileDescriptor channel);
+  // Requires a closed channel, and a verdict for each packet.
+  [[nodiscard]] Result<> open_channel(FileDescriptor channel);
+  // Datagrams that are accepted or repeated from now on wait for the next channel.
+  void close_channel();
   // The reply repeats request_id. It never comes if the loader ends or the namespace goes.
   void query_connection(const FlowLocation& location, std::uint64_t request_id);
   void reset_connection(const FlowLocation& location);
-  void scan_sockets() { add_request({RelayRequest::Type::ScanSockets}); }
-
-  // Otherwise the loader has carried out all requests, except perhaps those of the last message.
-  [[nodiscard]] bool has_unread_requests() const {
-    return !requests_.empty() || count_unacknowledged_bytes(channel_.get()) > 0;
+  void activate_service(std::uint16_t port) {
+    channel_.add_request({.type = RelayRequest::Type::Activate, .flow = {.service_port = port}});
   }
+  void scan_sockets() { channel_.add_request({RelayRequest::Type::ScanSockets}); }
+
+  [[nodiscard]] std::uint32_t get_last_request_number() const { return channel_.get_last_number(); }
+  [[nodiscard]] bool has_handled_request(std::uint32_t request_number) const {
+    return is_number_reached(request_number, channel_.get_handled_number());
+  }
+  // Whether the requests up to that one have taken effect, or led to on_discarded_datagram. It may
+  // call the handlers.
+  [[nodiscard]] bool confirm_requests(std::uint32_t request_number);
+  // What the datagrams for that port will take of their socket's buffer, once the loader has
+  // carried out the requests that it has not yet.
+  [[nodiscard]] std::size_t estimate_pending_bytes(std::uint16_t port) const;
   // A sock_diag socket of the flow's namespace, or -1.
   [[nodiscard]] int get_diagnostics_socket(const FlowLocation& location) const;
+  [[nodiscard]] TlsSecrets& get_tls_secrets() { return tls_secrets_; }
+  [[nodiscard]] bool has_channel() const { return channel_.get_socket().is_valid(); }
+  // How much more can wait before any client's packets are dropped.
+  [[nodiscard]] std::size_t get_spare_bytes() const {
+    return kMaxQueuedBytes / 2 - std::min(queued_bytes_, kMaxQueuedBytes / 2);
+  }
   // Empty while verdicts reach the kernel.
   [[nodiscard]] std::string get_error() const;
   // Lets get_error notice a loader that has stopped while no packet waits. Rate-limited.
@@ -99,42 +79,57 @@ class RelayClient {
   friend class QueuedPacket;
 
   struct Queue {
-    FileDescriptor socket;
+    std::uint64_t id = 0;
+    FileDescriptor socket;  // Invalid once its channel has closed.
     FileDescriptor diagnostics_socket;
     std::uint32_t first_tail_number = 0;  // The unread packets have no earlier PacketTail.
+    // From the previous channel, by their first bytes. The loader has queued these again, unless
+    // the kernel had discarded them.
+    std::multimap<Bytes, PacketCopy, std::less<>> expected_datagrams;
   };
 
-  void add_request(const RelayRequest& request);
-  void send_requests();
+  struct UnconfirmedDatagram {
+    std::uint32_t request_number = 0;
+    PacketCopy copy;
+  };
+
+  void send_verdict(PacketCopy copy, PacketVerdict verdict);
   void receive_messages();
-  void receive_replies();
+  // Returns false once the loader's end has closed.
+  [[nodiscard]] bool receive_replies();
   void handle_reply(const RelayReply& reply, std::vector<FileDescriptor>& descriptors);
-  void receive_packets(std::uint64_t namespace_cookie, Queue& queue);
-  void handle_packet(std::uint64_t namespace_cookie, const Queue& queue,
-                     const QueueMessage& message);
+  void open_memory(const RelayReply& reply, const FileDescriptor& memory);
+  void add_queue(const RelayReply& reply, std::vector<FileDescriptor>& descriptors);
+  void receive_packets(std::size_t max_packet_count);
+  // Returns whether the queue's socket is empty.
+  [[nodiscard]] bool read_queue(std::uint64_t namespace_cookie, Queue& queue,
+                                std::size_t max_packet_count);
+  void handle_packet(std::uint64_t namespace_cookie, Queue& queue, const QueueMessage& message);
+  void handle_failed_verdict(const Queue& queue, std::uint32_t packet_id);
+  void restore_datagram(PacketCopy copy);
+  void check_copies();
   [[nodiscard]] bool reserve_capacity(const PacketHeader& header);
   void release_capacity(const PacketHeader& header);
   void set_watched(const FileDescriptor& socket, bool is_watched) const;
-  void remove_queue(std::uint64_t namespace_cookie);
 
   ServiceContext& service_;
   Handlers handlers_;
   // Other processes have duplicates of the sockets, which a Watch forbids. So it watches a private
   // epoll instance.
   EventLoop::Watch poller_;
-  EventLoop::Timer send_timer_;
-  FileDescriptor channel_;
-  std::uint64_t start_id_;
+  RelayChannel channel_;
+  std::uint64_t start_id_ = 0;
   std::optional<CaptureRings> rings_;
+  TlsSecrets tls_secrets_;
   std::map<std::uint64_t, Queue> queues_;  // By namespace cookie.
-  std::vector<RelayRequest> requests_;
+  std::deque<UnconfirmedDatagram> unconfirmed_datagrams_;
+  std::vector<PacketCopy> orphaned_datagrams_;  // They wait for the next channel.
+  std::uint32_t confirmed_number_ = 0;
+  EventLoop::Timer copy_timer_;
   std::map<MappedAddress, std::size_t> client_bytes_;
   std::size_t queued_bytes_ = 0;
-  std::size_t queued_packet_count_ = 0;
-  std::size_t unread_bytes_ = 0;  // In the channel, after the last send.
-  TimePoint progress_time_;       // When the loader was last seen to have read a message, or all.
   TimePoint next_ping_time_;
-  std::string error_ = "the loader has not answered yet";
+  std::string error_ = "the loader has not attached the service";
 };
 
 }  // namespace tocsin

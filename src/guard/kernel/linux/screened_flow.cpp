@@ -10,11 +10,10 @@ ScreenedFlow::ScreenedFlow(ServiceContext& service, RelayClient& relay, std::siz
   idle_timer_.start(service.settings.udp_flow_timeout);
 }
 
-void ScreenedFlow::add_packet(QueuedPacket packet, ByteView payload) {
+void ScreenedFlow::add_packet(QueuedPacket packet) {
   drop_rejected_packets();
   last_input_time_ = get_current_time();
-  packets_.push_back(std::move(packet));
-  inspector_.hold_input(payload);
+  inspector_.hold_input(packets_.emplace_back(std::move(packet)).get_payload().value());
   resume_timer_.start_if_idle();
 }
 

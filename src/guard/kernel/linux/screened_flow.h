@@ -16,9 +16,10 @@ class ScreenedFlow final : public PacketSession {
 
   ~ScreenedFlow() override { service_.counters.dropped_datagram_count += packets_.size(); }
 
-  void add_packet(QueuedPacket packet, ByteView payload);
+  void add_packet(QueuedPacket packet);
   // Call it before destruction to have the held packets queued again, and not dropped.
   void repeat_packets();
+  [[nodiscard]] bool has_held_input() const { return inspector_.get_held_frame_count() > 0; }
 
  private:
   void resume_transfer() override;

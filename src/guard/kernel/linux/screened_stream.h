@@ -52,6 +52,12 @@ class ScreenedStream {
   [[nodiscard]] bool is_beyond_hole(std::uint32_t sequence) const {
     return to_offset(sequence) > contiguous_end_;
   }
+  // The length up to the end of the approved input, of a segment that starts at `sequence`. 0 if
+  // such a segment would make other input readable.
+  [[nodiscard]] std::size_t count_passable_bytes(std::uint32_t sequence) const {
+    if (skip_passed_range(approved_end_) > approved_end_) return 0;
+    return std::max<std::int64_t>(approved_end_ - to_offset(sequence), 0);
+  }
   // Whether the socket has received exactly this stream so far, if it expects receive_next.
   [[nodiscard]] bool matches_socket(std::uint32_t receive_next) const;
   [[nodiscard]] bool has_ended() const { return end_offset_.has_value(); }

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "guard/kernel/linux/capture_rings.h"
-#include "guard/kernel/linux/flow_key.h"
+#include "network_hooks/linux/flow_key.h"
 #include "platform/clock.h"
 
 namespace tocsin {
@@ -16,10 +16,7 @@ constexpr unsigned kMappedPrefixLength = 96;
 
 MaskedNetwork to_masked_network(const IpNetwork& network) {
   const bool is_ipv4 = network.address.is_v4();
-  const MappedAddress address =
-      (is_ipv4 ? make_address_v6(asio::ip::v4_mapped, network.address.to_v4())
-               : network.address.to_v6())
-          .to_bytes();
+  const MappedAddress address = to_mapped_address(network.address);
   MappedAddress mask{};
   for (unsigned bit = 0; bit < network.prefix_length + (is_ipv4 ? kMappedPrefixLength : 0); ++bit)
     mask.at(bit / 8) |= 0x80U >> bit % 8;
@@ -30,10 +27,6 @@ void write_networks(const std::vector<IpNetwork>& networks, NetworkList& list) {
   const std::size_t count = std::min(networks.size(), kMaxKernelNetworkCount);
   std::ranges::transform(std::span(networks).first(count), list.networks, to_masked_network);
   store_shared(list.count, count);
-}
-
-__u64 to_kernel_time(TimePoint time) {
-  return std::max<std::int64_t>(time.time_since_epoch().count(), 0);
 }
 
 // A directive's observe mode ends at its time even if no process runs.

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <list>
 
-#include "guard/kernel/linux/flow_key.h"
 #include "guard/kernel/linux/segment_map.h"
+#include "network_hooks/linux/flow_key.h"
 
 namespace tocsin {
 namespace {
@@ -144,7 +144,7 @@ std::vector<SessionEvent> list_stream_events(const SegmentMap& input,
 
 std::vector<CapturedSession> assemble_sessions(std::span<const CapturedRecord> records) {
   std::vector<CapturedSession> sessions;
-  for (const RecordGroup& group : group_records(records)) {
+  for (RecordGroup& group : group_records(records)) {
     if (group.session.protocol == Protocol::Udp) {
       sessions.emplace_back(group.session).events = list_datagrams(group);
       continue;
@@ -154,6 +154,7 @@ std::vector<CapturedSession> assemble_sessions(std::span<const CapturedRecord> r
     bool is_consistent = true;
     for (const auto& [offset, bytes, time] : inputs)
       is_consistent &= first_version.insert(offset, bytes, time);
+    if (!replies.empty()) group.session.first_reply = replies.front().bytes;
     if (!is_consistent) {
       SegmentMap last_version;
       std::for_each(inputs.rbegin(), inputs.rend(), [&](const Message& input) {

@@ -27,6 +27,8 @@ struct CapturedSession {
   std::vector<SessionEvent> events;
   bool is_closed = false;
   bool is_sampled = false;
+  Bytes first_reply;  // Its first record, which `events` lacks if it follows missing input.
+  TlsParameters tls;
 };
 
 // `records` are sorted. Returns the sessions in the order of their first records.

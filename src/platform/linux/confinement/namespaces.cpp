@@ -21,8 +21,6 @@
 #include <csignal>
 #include <sstream>
 
-#include "platform/users.h"
-
 namespace tocsin {
 namespace {
 
@@ -116,11 +114,6 @@ Result<> join_user_namespace(int descriptor) {
 }
 
 UserIdentity get_effective_identity() { return {geteuid(), getegid()}; }
-
-Result<> check_user_exists(const std::string& user) {
-  TOCSIN_RETURN_IF_ERROR(find_user_id(user));
-  return {};
-}
 
 Result<std::uint32_t> find_user_id(const std::string& user) {
   std::uint32_t user_id = 0;

@@ -4,6 +4,8 @@
 #include <linux/capability.h>
 #include <linux/netlink.h>
 #include <linux/sockios.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <sched.h>
 #include <seccomp.h>
 #include <sys/ioctl.h>
@@ -81,7 +83,10 @@ Result<> confine_proxy_process() {
   policy.add_rule(SyscallAction::return_error(ENOSYS), SCMP_SYS(clone3));
   policy.add_rule(kAllowSyscall, SCMP_SYS(clone), {{0, Condition::Equal, kThreadCloneFlags}});
   policy.add_rule(kAllowSyscall, SCMP_SYS(mprotect), {{2, Condition::MaskedEqual, 0, PROT_EXEC}});
-  policy.add_rule(kAllowSyscall, SCMP_SYS(ioctl), {{1, Condition::Equal, SIOCOUTQ}});
+  for (const std::uint64_t request : {SIOCOUTQ, SIOCATMARK})
+    policy.add_rule(kAllowSyscall, SCMP_SYS(ioctl), {{1, Condition::Equal, request}});
+  policy.add_rule(kAllowSyscall, SCMP_SYS(getsockopt),
+                  {{1, Condition::Equal, IPPROTO_TCP}, {2, Condition::Equal, TCP_INFO}});
   for (const std::uint64_t option : {SO_INCOMING_CPU, SO_MEMINFO, SO_PEERCRED, kPeerPidfdOption}) {
     policy.add_rule(kAllowSyscall, SCMP_SYS(getsockopt),
                     {{1, Condition::Equal, SOL_SOCKET}, {2, Condition::Equal, option}});

@@ -10,7 +10,6 @@
 
 #include <array>
 
-#include "platform/linux/network/public_address.h"
 #include "platform/socket_option.h"
 
 namespace tocsin {
@@ -19,7 +18,6 @@ namespace {
 constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
 constexpr int kKeepaliveIdleSeconds = 300;
 constexpr int kUdpReceiveBufferBytes = 4 << 20;  // The kernel caps it at net.core.rmem_max.
-constexpr unsigned kLoopbackInterfaceIndex = 1;
 
 tl::unexpected<Error> make_socket_error(std::string_view operation, Protocol protocol,
                                         const SocketAddress& address) {
@@ -70,18 +68,6 @@ bool set_listener_options(int descriptor, Protocol protocol, const asio::ip::add
          set_option(descriptor, IPPROTO_TCP, TCP_NODELAY);
 }
 
-bool bind_transparently(int descriptor, SocketAddress address) {
-  const bool is_ipv6 = address.address().is_v6();
-  // A link-local address binds the socket to the interface of its scope.
-  if (is_ipv6) {
-    address.address(
-        asio::ip::address_v6(address.address().to_v6().to_bytes(), kLoopbackInterfaceIndex));
-  }
-  return (is_ipv6 ? set_option(descriptor, IPPROTO_IPV6, IPV6_TRANSPARENT)
-                  : set_option(descriptor, IPPROTO_IP, IP_TRANSPARENT)) &&
-         bind(descriptor, address.data(), address.size()) == 0;
-}
-
 }  // namespace
 
 FileDescriptor open_socket(Protocol protocol, const SocketAddress& address) {
@@ -109,20 +95,10 @@ SocketResult<FileDescriptor> accept_client(int listener, SocketAddress* peer) {
   return client;
 }
 
-Result<FileDescriptor> start_connect(Protocol protocol, const SocketAddress& destination,
-                                     const std::optional<asio::ip::address>& transparent_source,
-                                     const std::optional<asio::ip::address>& public_address) {
+Result<FileDescriptor> start_connect(Protocol protocol, const SocketAddress& destination) {
   FileDescriptor result = open_socket(protocol, destination);
-  if (result.is_valid() && transparent_source && public_address) {
-    const SocketAddress client(*transparent_source, destination.port());
-    record_public_address(result.get(),
-                          {reinterpret_cast<const char*>(client.data()), client.size()},
-                          public_address->to_string());
-  }
   if (!result.is_valid() ||
       (protocol == Protocol::Tcp && !set_option(result.get(), IPPROTO_TCP, TCP_NODELAY)) ||
-      (transparent_source && !(set_option(result.get(), IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT) &&
-                               bind_transparently(result.get(), {*transparent_source, 0}))) ||
       (connect(result.get(), destination.data(), destination.size()) != 0 &&
        errno != EINPROGRESS)) {
     return make_socket_error("connect to", protocol, destination);
@@ -130,23 +106,14 @@ Result<FileDescriptor> start_connect(Protocol protocol, const SocketAddress& des
   return result;
 }
 
-Result<FileDescriptor> open_datagram_socket(const SocketAddress& source, bool is_transparent) {
+Result<FileDescriptor> open_datagram_socket(const SocketAddress& source) {
   FileDescriptor result = open_socket(Protocol::Udp, source);
   if (!result.is_valid() ||
       !set_option(result.get(), SOL_SOCKET, SO_RCVBUF, kUdpReceiveBufferBytes) ||
-      (is_transparent ? !bind_transparently(result.get(), source)
-                      : bind(result.get(), source.data(), source.size()) != 0)) {
+      bind(result.get(), source.data(), source.size()) != 0) {
     return make_socket_error("bind", Protocol::Udp, source);
   }
   return result;
-}
-
-Result<> check_transparent_permission() {
-  const FileDescriptor probe = open_socket(Protocol::Tcp, SocketAddress());
-  if (!probe.is_valid() || !set_option(probe.get(), IPPROTO_IP, IP_TRANSPARENT)) {
-    return make_system_error("client_address=\"transparent\" needs CAP_NET_RAW");
-  }
-  return {};
 }
 
 std::size_t get_descriptor_limit() { return sysconf(_SC_OPEN_MAX); }
@@ -172,6 +139,17 @@ SocketResult<std::size_t> receive_some(int descriptor, std::span<char> buffer) {
 SocketResult<std::size_t> send_some(int descriptor, ByteView data) {
   return to_transfer_result(
       send(descriptor, data.data(), data.size(), MSG_DONTWAIT | MSG_NOSIGNAL));
+}
+
+std::optional<char> receive_urgent_byte(int descriptor) {
+  char byte = 0;
+  if (sockatmark(descriptor) != 1 || recv(descriptor, &byte, 1, MSG_OOB | MSG_DONTWAIT) != 1)
+    return std::nullopt;
+  return byte;
+}
+
+SocketResult<std::size_t> send_urgent_byte(int descriptor, char byte) {
+  return to_transfer_result(send(descriptor, &byte, 1, MSG_OOB | MSG_DONTWAIT | MSG_NOSIGNAL));
 }
 
 SocketResult<std::size_t> receive_datagram(int descriptor, std::span<char> buffer,

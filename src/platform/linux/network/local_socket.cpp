@@ -1,4 +1,4 @@
-#include "platform/linux/network/local_socket.h"
+#include "platform/local_socket.h"
 
 #include <fcntl.h>
 #include <sys/socket.h>
@@ -33,12 +33,6 @@ Result<FileDescriptor> open_local_socket(const Path& path, decltype(&connect) op
   return result;
 }
 
-int autobind_and_connect(int socket, const sockaddr* address, socklen_t length) {
-  const sockaddr own_address{.sa_family = AF_UNIX};
-  if (bind(socket, &own_address, sizeof(sa_family_t)) != 0) return -1;
-  return connect(socket, address, length);
-}
-
 }  // namespace
 
 Result<std::pair<FileDescriptor, FileDescriptor>> create_socket_pair() {
@@ -62,16 +56,6 @@ Result<FileDescriptor> listen_local_socket(const Path& path, unsigned mode) {
 
 Result<FileDescriptor> connect_local_socket(const Path& path) {
   return open_local_socket(path, connect, "connect to");
-}
-
-Result<FileDescriptor> connect_autobound_socket(const Path& path) {
-  return open_local_socket(path, autobind_and_connect, "connect to");
-}
-
-bool has_bound_peer(int socket) {
-  sockaddr address{};
-  socklen_t length = sizeof(address);
-  return getpeername(socket, &address, &length) == 0 && length > sizeof(sa_family_t);
 }
 
 Result<bool> has_local_listener(const Path& path) {

@@ -1,7 +1,5 @@
 #include "platform/linux/network/port_reservations.h"
 
-#include <sys/fsuid.h>
-#include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -24,38 +22,6 @@ bool change_owner(int socket, uid_t user_id) {
   return can_call_fchown && fchown(socket, user_id, static_cast<gid_t>(-1)) == 0;
 }
 
-// Sets the owner of the thread's new sockets, if the unit allows it. Restores the two attributes
-// that a change of user resets (prctl(2)).
-class ScopedSocketOwner {
- public:
-  explicit ScopedSocketOwner(uid_t user_id) {
-    prctl(PR_GET_PDEATHSIG, &parent_death_signal_);
-    set_owner(user_id);
-  }
-  ScopedSocketOwner(const ScopedSocketOwner&) = delete;
-  ScopedSocketOwner& operator=(const ScopedSocketOwner&) = delete;
-  ~ScopedSocketOwner() {
-    set_owner(previous_user_id_);
-    prctl(PR_SET_PDEATHSIG, parent_death_signal_);
-    prctl(PR_SET_DUMPABLE, dumpable_mode_);
-  }
-
- private:
-  static void set_owner(uid_t user_id) {
-    static const bool can_call_setfsuid = is_syscall_allowed(SYS_setfsuid);
-    if (can_call_setfsuid) {
-      setfsuid(user_id);
-      return;
-    }
-    static const bool can_call_setresuid = is_syscall_allowed(SYS_setresuid);
-    if (can_call_setresuid) syscall(SYS_setresuid, -1, user_id, -1);
-  }
-
-  uid_t previous_user_id_ = geteuid();
-  int dumpable_mode_ = prctl(PR_GET_DUMPABLE);
-  int parent_death_signal_ = 0;
-};
-
 }  // namespace
 
 void PortReservations::add_reservation(Protocol protocol, FileDescriptor reservation) {
@@ -64,10 +30,6 @@ void PortReservations::add_reservation(Protocol protocol, FileDescriptor reserva
 }
 
 bool PortReservations::reserve_endpoint(Protocol protocol, const Endpoint& endpoint) {
-  if (endpoint.address == "::") {
-    return reserve_endpoint(protocol, {"127.0.0.1", endpoint.port}) &&
-           reserve_endpoint(protocol, {"::1", endpoint.port});
-  }
   const Key key{protocol, endpoint.port, endpoint.address};
   if (!sockets_.contains(key)) {
     FileDescriptor reservation;
@@ -84,22 +46,8 @@ bool PortReservations::reserve_endpoint(Protocol protocol, const Endpoint& endpo
   return true;
 }
 
-std::optional<std::uint16_t> PortReservations::reserve_ipv6_port(Protocol protocol,
-                                                                 std::uint16_t listener_port,
-                                                                 std::size_t address_index) {
-  std::uint16_t& port = ipv6_ports_[{protocol, listener_port, address_index}];
-  if (port != 0) return port;
-  FileDescriptor reservation;
-  if (open_reservation(protocol, {"::1", 0}, /*reuses_address=*/false, reservation) != 0)
-    return std::nullopt;
-  port = get_bound_endpoint(reservation.get()).value().port;
-  add_reservation(protocol, std::move(reservation));
-  return port;
-}
-
 bool PortReservations::has_listener(Protocol protocol, const Endpoint& endpoint) const {
-  const auto entry =
-      sockets_.find({protocol, endpoint.port, endpoint.address == "::" ? "::1" : endpoint.address});
+  const auto entry = sockets_.find({protocol, endpoint.port, endpoint.address});
   const Bytes name = entry == sockets_.end() ? Bytes() : read_socket_name(entry->second.get());
   if (name.empty()) return false;
   const auto* address = reinterpret_cast<const sockaddr*>(name.data());
@@ -123,13 +71,11 @@ int PortReservations::bind_service_socket(int socket, Protocol protocol, const E
     // first, but it prefers one that has an interface.
     if (is_ipv6_socket(socket)) bind_to_loopback_interface(socket);
   }
-  // The kernel groups sockets of one interface. In the service's group, the reservation would take
-  // an index of its steering program (SO_ATTACH_REUSEPORT_CBPF).
-  if (protocol == Protocol::Udp && is_port_shared) bind_to_loopback_interface(socket);
+  // A datagram from a loopback address reaches no other host. Over IPv4 its send fails, and over
+  // IPv6 only that of a socket of the loopback interface does.
+  if (protocol == Protocol::Udp && endpoint.address == "::1") bind_to_loopback_interface(socket);
   admit_service_socket(socket, protocol, endpoint.port);
-  // Another socket may have taken the endpoint while its reservation was made again.
-  const int error_number =
-      reserve_endpoint(protocol, endpoint) ? bind_private_endpoint(socket, endpoint) : EADDRINUSE;
+  const int error_number = bind_private_endpoint(socket, endpoint);
   // Otherwise the kernel would divide the clients among the service's sockets.
   if (protocol == Protocol::Udp && !is_port_shared) set_option(socket, SOL_SOCKET, SO_REUSEPORT, 0);
   return error_number;
@@ -138,23 +84,13 @@ int PortReservations::bind_service_socket(int socket, Protocol protocol, const E
 void PortReservations::admit_service_socket(int socket, Protocol protocol, std::uint16_t port) {
   struct stat status {};
   if (fstat(socket, &status) != 0) return;
-  std::vector<std::string> outdated_addresses;
-  for (const auto& [key, reservation] : sockets_) {
-    if (std::get<Protocol>(key) != protocol || std::get<std::uint16_t>(key) != port) continue;
-    if (!reservation.is_valid()) continue;
+  for (auto& [key, reservation] : sockets_) {
+    if (std::get<Protocol>(key) != protocol || std::get<std::uint16_t>(key) != port ||
+        !reservation.is_valid())
+      continue;
     set_option(socket, SOL_SOCKET, SO_REUSEPORT);
-    if (!change_owner(reservation.get(), status.st_uid))
-      outdated_addresses.push_back(std::get<std::string>(key));
-  }
-  // A unit can grant CAP_SETUID without CAP_CHOWN. The reservation is then made again as that user.
-  for (const std::string& address : outdated_addresses) {
-    const ScopedSocketOwner owner(status.st_uid);
-    const Key key{protocol, port, address};
-    sockets_.erase(key);
-    reserve_endpoint(protocol, {address, port});
     // With another owner it would keep the service itself from the endpoint.
-    if (sockets_.contains(key) && !change_owner(sockets_[key].get(), status.st_uid))
-      sockets_[key].reset();
+    if (!change_owner(reservation.get(), status.st_uid)) reservation.reset();
   }
 }
 

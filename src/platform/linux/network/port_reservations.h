@@ -20,13 +20,8 @@ class PortReservations {
   // Takes over a result of reserve_port, which the service can still share by SO_REUSEADDR until
   // reserve_endpoint names it.
   void add_reservation(Protocol protocol, FileDescriptor reservation);
-  // Returns false if another socket has the endpoint. "::" stands for 127.0.0.1 and ::1.
+  // Returns false if another socket has the endpoint.
   bool reserve_endpoint(Protocol protocol, const Endpoint& endpoint);
-  // Reserves a free port of ::1 for a further IPv6 address of listener_port, and returns it.
-  // Equal arguments give the same port.
-  [[nodiscard]] std::optional<std::uint16_t> reserve_ipv6_port(Protocol protocol,
-                                                               std::uint16_t listener_port,
-                                                               std::size_t address_index);
 
   // Like bind_private_endpoint. Fails with EADDRINUSE unless the endpoint can be reserved.
   [[nodiscard]] int bind_service_socket(int socket, Protocol protocol, const Endpoint& endpoint);
@@ -38,8 +33,7 @@ class PortReservations {
  private:
   using Key = std::tuple<Protocol, std::uint16_t, std::string>;
 
-  std::map<Key, FileDescriptor> sockets_;  // Invalid if the service's user cannot be the owner.
-  std::map<std::tuple<Protocol, std::uint16_t, std::size_t>, std::uint16_t> ipv6_ports_;
+  std::map<Key, FileDescriptor> sockets_;  // Invalid if the service's user cannot own it.
 };
 
 }  // namespace tocsin

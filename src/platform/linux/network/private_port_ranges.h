@@ -10,8 +10,8 @@
 // use.
 namespace tocsin {
 
-// `service adopt` counts the backend_port of further listeners from here. Nothing reserves such a
-// port until its service starts, so random ports stay above them.
+// The ports from here to kFirstRandomPort are for `backend` and backend_port. Nothing reserves such
+// a port until its service starts, so random ports stay above them.
 inline constexpr std::uint16_t kFirstBackendPort = 61001;
 inline constexpr std::uint16_t kFirstRandomPort = kFirstBackendPort + 255;
 

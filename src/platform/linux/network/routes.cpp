@@ -26,8 +26,10 @@ Bytes encode_attribute(std::uint16_t type, const asio::ip::address& address) {
          value;
 }
 
-bool query_local_route(const asio::ip::address& destination, const Bytes& extra_attribute) {
-  const Bytes attributes = encode_attribute(RTA_DST, destination) + extra_attribute;
+}  // namespace
+
+bool is_routed_locally(const asio::ip::address& destination) {
+  const Bytes attributes = encode_attribute(RTA_DST, destination);
   RouteHeader header{
       {.nlmsg_len = static_cast<std::uint32_t>(sizeof(header) + attributes.size()),
        .nlmsg_type = RTM_GETROUTE,
@@ -41,20 +43,6 @@ bool query_local_route(const asio::ip::address& destination, const Bytes& extra_
     return true;
   }
   return header.message.nlmsg_type == RTM_NEWROUTE && header.route.rtm_type == RTN_LOCAL;
-}
-
-}  // namespace
-
-bool is_routed_locally(const asio::ip::address& destination,
-                       const std::optional<asio::ip::address>& source) {
-  return query_local_route(destination, source ? encode_attribute(RTA_SRC, *source) : Bytes());
-}
-
-bool is_loopback_output_routed_locally(const asio::ip::address& destination) {
-  constexpr std::uint32_t kLoopbackIndex = 1;
-  return query_local_route(
-      destination, copy_representation(rtattr{RTA_LENGTH(sizeof(kLoopbackIndex)), RTA_OIF}) +
-                       copy_representation(kLoopbackIndex));
 }
 
 }  // namespace tocsin

@@ -24,17 +24,9 @@ ByteView view_address(const Address& address) {
 }
 
 int bind_endpoint(int socket, const Endpoint& endpoint) {
-  if (!is_ipv6_socket(socket)) {
-    sockaddr_in address{.sin_family = AF_INET, .sin_port = htons(endpoint.port)};
-    if (inet_pton(AF_INET, endpoint.address.c_str(), &address.sin_addr) != 1) return EINVAL;
-    return bind_socket_address(socket, view_address(address));
-  }
-  set_option(socket, IPPROTO_IPV6, IPV6_V6ONLY, 0);
-  if (endpoint.address == "::" && !bind_to_loopback_interface(socket)) return errno;
-  const std::string text = (endpoint.address.starts_with("::") ? "" : "::ffff:") + endpoint.address;
-  sockaddr_in6 address{.sin6_family = AF_INET6, .sin6_port = htons(endpoint.port)};
-  if (inet_pton(AF_INET6, text.c_str(), &address.sin6_addr) != 1) return EINVAL;
-  return bind_socket_address(socket, view_address(address));
+  const bool is_ipv6 = is_ipv6_socket(socket);
+  if (is_ipv6) set_option(socket, IPPROTO_IPV6, IPV6_V6ONLY, 0);
+  return bind_socket_address(socket, encode_socket_address(endpoint, is_ipv6));
 }
 
 }  // namespace
@@ -59,6 +51,19 @@ std::optional<Endpoint> decode_socket_address(ByteView address) {
   return Endpoint{text.data(), ntohs(ipv4.sin_port)};
 }
 
+Bytes encode_socket_address(const Endpoint& endpoint, bool is_ipv6) {
+  if (!is_ipv6) {
+    sockaddr_in address{.sin_family = AF_INET, .sin_port = htons(endpoint.port)};
+    if (inet_pton(AF_INET, endpoint.address.c_str(), &address.sin_addr) != 1) return {};
+    return Bytes(view_address(address));
+  }
+  const bool is_mapped = endpoint.address.find(':') == std::string::npos;
+  const std::string text = (is_mapped ? "::ffff:" : "") + endpoint.address;
+  sockaddr_in6 address{.sin6_family = AF_INET6, .sin6_port = htons(endpoint.port)};
+  if (inet_pton(AF_INET6, text.c_str(), &address.sin6_addr) != 1) return {};
+  return Bytes(view_address(address));
+}
+
 std::optional<Protocol> get_socket_protocol(int socket) {
   const int protocol = get_integer_option(socket, SOL_SOCKET, SO_PROTOCOL);
   if (protocol == IPPROTO_TCP || protocol == IPPROTO_MPTCP) return Protocol::Tcp;
@@ -74,14 +79,15 @@ bool is_ipv6_only_socket(int socket) {
   return get_integer_option(socket, IPPROTO_IPV6, IPV6_V6ONLY) == 1;
 }
 
+bool is_ipv6_only_bind(const std::string& requested_address, int socket) {
+  return requested_address == "::" ? is_ipv6_only_socket(socket)
+                                   : requested_address.find(':') != std::string::npos;
+}
+
 bool reuses_port(int socket) { return get_integer_option(socket, SOL_SOCKET, SO_REUSEPORT) == 1; }
 
 bool reuses_address(int socket) {
   return get_integer_option(socket, SOL_SOCKET, SO_REUSEADDR) == 1;
-}
-
-bool is_bound_to_interface(int socket) {
-  return get_integer_option(socket, SOL_SOCKET, SO_BINDTOIFINDEX) != 0;
 }
 
 bool bind_to_loopback_interface(int socket) {
@@ -105,16 +111,6 @@ Bytes read_peer_name(int socket) {
   return Bytes(view_address(address).substr(0, length));
 }
 
-Bytes find_route_source(ByteView peer) {
-  if (peer.empty()) return {};
-  sockaddr_storage address{};
-  const std::size_t length = peer.copy(reinterpret_cast<char*>(&address), sizeof(address));
-  // Connecting a UDP socket only looks up the route.
-  const FileDescriptor probe(socket(address.ss_family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  if (connect(probe.get(), reinterpret_cast<sockaddr*>(&address), length) != 0) return {};
-  return read_socket_name(probe.get());
-}
-
 std::optional<Endpoint> get_bound_endpoint(int socket) {
   return decode_socket_address(read_socket_name(socket));
 }
@@ -135,16 +131,15 @@ int bind_private_endpoint(int socket, const Endpoint& endpoint) {
   return bind_endpoint(socket, endpoint);
 }
 
-int bind_loopback_address(int socket, const std::string& model, std::uint16_t port) {
-  return bind_endpoint(socket, {model.find(':') == std::string::npos ? "127.0.0.1" : "::1", port});
-}
-
 int open_reservation(Protocol protocol, const Endpoint& endpoint, bool reuses_address,
                      FileDescriptor& reservation) {
   const int family = endpoint.address.find(':') == std::string::npos ? AF_INET : AF_INET6;
   const int type = protocol == Protocol::Tcp ? SOCK_STREAM : SOCK_DGRAM;
   reservation = FileDescriptor(socket(family, type | SOCK_CLOEXEC, 0));
   if (!reservation.is_valid()) return errno;
+  // The kernel groups the sockets of one interface. In the service's group, the reservation would
+  // take an index of its steering program (SO_ATTACH_REUSEPORT_CBPF).
+  if (protocol == Protocol::Udp) bind_to_loopback_interface(reservation.get());
   // Binding without SO_REUSEADDR fails if anything else has the port.
   if (reuses_address) set_option(reservation.get(), SOL_SOCKET, SO_REUSEADDR);
   const int error_number = bind_endpoint(reservation.get(), endpoint);

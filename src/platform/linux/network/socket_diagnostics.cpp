@@ -1,6 +1,5 @@
 #include "platform/linux/network/socket_diagnostics.h"
 
-#include <fcntl.h>
 #include <linux/inet_diag.h>
 #include <linux/rtnetlink.h>
 #include <linux/sock_diag.h>
@@ -11,7 +10,6 @@
 
 #include <algorithm>
 #include <cstring>
-#include <vector>
 
 #include "platform/socket_option.h"
 
@@ -23,11 +21,8 @@ namespace {
 constexpr int kOrphanSendBufferBytes = 100'003;
 constexpr std::uint32_t kLoopbackInterfaceIndex = 1;
 // netinet/tcp.h has these, and conflicts with linux/tcp.h.
-constexpr std::uint8_t kTcpEstablishedState = 1;
 constexpr std::uint8_t kTcpSynSentState = 2;
 constexpr std::uint8_t kTcpSynReceivedState = 3;
-constexpr std::uint8_t kTcpFinWait1State = 4;
-constexpr std::uint8_t kTcpFinWait2State = 5;
 
 // Older kernels send a shorter structure. The fields that are missing are 0.
 template <typename Value>
@@ -52,49 +47,9 @@ std::uint16_t split_address(const sockaddr* address, std::uint32_t* address_word
   return ipv4_address->sin_port;
 }
 
-FileDescriptor& get_fallback_socket() {
-  static FileDescriptor fallback;
-  return fallback;
-}
-
-void collect_control_group_sockets(std::uint8_t family, const std::set<std::uint64_t>& group_ids,
-                                   std::set<std::uint32_t>& inodes) {
-  constexpr std::size_t kMaxDumpBytes = 32768;  // Of one datagram; see netlink(7).
-  const FileDescriptor socket = open_diagnostics_socket();
-  struct {
-    nlmsghdr header;
-    inet_diag_req_v2 body;
-  } request{};
-  request.header = {sizeof(request), SOCK_DIAG_BY_FAMILY, NLM_F_REQUEST | NLM_F_DUMP, 0, 0};
-  request.body.sdiag_family = family;
-  request.body.sdiag_protocol = IPPROTO_TCP;
-  request.body.idiag_states =
-      1U << kTcpEstablishedState | 1U << kTcpFinWait1State | 1U << kTcpFinWait2State;
-  send(socket.get(), &request, sizeof(request), 0);
-  std::vector<nlmsghdr> buffer(kMaxDumpBytes / sizeof(nlmsghdr));
-  for (ssize_t length = 0; (length = recv(socket.get(), buffer.data(), kMaxDumpBytes, 0)) > 0;) {
-    for (nlmsghdr* reply = buffer.data(); NLMSG_OK(reply, length);
-         reply = NLMSG_NEXT(reply, length)) {
-      if (reply->nlmsg_type != SOCK_DIAG_BY_FAMILY) return;
-      std::uint64_t group_id = 0;
-      find_diagnostics_attribute(reply, INET_DIAG_CGROUP_ID)
-          .copy(reinterpret_cast<char*>(&group_id), sizeof(group_id));
-      const std::uint32_t inode = static_cast<const inet_diag_msg*>(NLMSG_DATA(reply))->idiag_inode;
-      if (inode != 0 && group_id != 0 && group_ids.contains(group_id)) inodes.insert(inode);
-    }
-  }
-}
-
 }  // namespace
 
-void set_fallback_diagnostics_socket(FileDescriptor socket) {
-  get_fallback_socket().reset();
-  if (!open_diagnostics_socket().is_valid()) get_fallback_socket() = std::move(socket);
-}
-
 FileDescriptor open_diagnostics_socket() {
-  if (get_fallback_socket().is_valid())
-    return FileDescriptor(fcntl(get_fallback_socket().get(), F_DUPFD_CLOEXEC, 0));
   return FileDescriptor(
       socket(AF_NETLINK, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_SOCK_DIAG));
 }
@@ -146,19 +101,6 @@ std::optional<ReceiveBufferUsage> query_udp_receive_buffer(int diagnostics_socke
   return ReceiveBufferUsage{values[SK_MEMINFO_RMEM_ALLOC], values[SK_MEMINFO_RCVBUF]};
 }
 
-bool has_transparent_udp_socket(const sockaddr* address) {
-  const sockaddr_in6 source{.sin6_family = address->sa_family};
-  DiagnosticsBuffer reply{};
-  if (!request_diagnostics(open_diagnostics_socket().get(), Protocol::Udp,
-                           reinterpret_cast<const sockaddr*>(&source), address, reply)) {
-    return false;
-  }
-  // The lookup falls back to a socket at the wildcard address.
-  const auto* summary = static_cast<const inet_diag_msg*>(NLMSG_DATA(reply.data()));
-  return std::ranges::any_of(summary->id.idiag_src, std::identity()) &&
-         read_attribute<inet_diag_sockopt>(reply, INET_DIAG_SOCKOPT).transparent != 0;
-}
-
 std::optional<std::size_t> count_free_backlog_slots(int diagnostics_socket, const sockaddr* server,
                                                     std::uint16_t sample_number) {
   // No connection has an unspecified peer address. Both families have the port at the same offset.
@@ -181,15 +123,6 @@ bool is_tcp_handshake_pending(int diagnostics_socket, const sockaddr* local,
   return summary->idiag_state == kTcpSynSentState || summary->idiag_state == kTcpSynReceivedState;
 }
 
-std::uint32_t query_tcp_socket_inode(int diagnostics_socket, const sockaddr* local,
-                                     const sockaddr* remote) {
-  DiagnosticsBuffer reply{};
-  if (!request_diagnostics(diagnostics_socket, Protocol::Tcp, local, remote, reply)) return 0;
-  const auto* summary = static_cast<const inet_diag_msg*>(NLMSG_DATA(reply.data()));
-  // The lookup falls back to a listener, whose port a remote client can choose as its own.
-  return summary->id.idiag_dport == 0 ? 0 : summary->idiag_inode;
-}
-
 std::size_t count_unread_tcp_bytes(int diagnostics_socket, const sockaddr* server,
                                    const sockaddr* client) {
   DiagnosticsBuffer reply{};
@@ -210,13 +143,6 @@ std::optional<std::uint64_t> count_orphan_read_bytes(int diagnostics_socket, con
   const auto* summary = static_cast<const inet_diag_msg*>(NLMSG_DATA(reply.data()));
   return read_attribute<tcp_info>(reply, INET_DIAG_INFO).tcpi_bytes_received -
          summary->idiag_rqueue;
-}
-
-std::set<std::uint32_t> list_control_group_sockets(const std::set<std::uint64_t>& group_ids) {
-  std::set<std::uint32_t> inodes;
-  for (const std::uint8_t family : {AF_INET, AF_INET6})
-    collect_control_group_sockets(family, group_ids, inodes);
-  return inodes;
 }
 
 bool mark_connection_orphaned(int socket) {

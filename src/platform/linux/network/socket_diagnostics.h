@@ -5,7 +5,6 @@
 
 #include <array>
 #include <optional>
-#include <set>
 
 #include "common/bytes.h"
 #include "common/session.h"
@@ -16,10 +15,6 @@ namespace tocsin {
 
 using DiagnosticsBuffer = std::array<nlmsghdr, 128>;
 
-// In a process that may not create netlink sockets, open_diagnostics_socket then duplicates
-// `socket`. Such a process must make all its queries from one thread.
-void set_fallback_diagnostics_socket(FileDescriptor socket);
-
 // `source` is the socket's own address for TCP, and its peer's for UDP. Returns false if the socket
 // does not exist, and also if the protocol's module is missing.
 [[nodiscard]] bool request_diagnostics(int diagnostics_socket, Protocol protocol,
@@ -28,14 +23,6 @@ void set_fallback_diagnostics_socket(FileDescriptor socket);
 
 // The payload of an INET_DIAG_* attribute of a successful reply; empty if it is absent.
 [[nodiscard]] ByteView find_diagnostics_attribute(const nlmsghdr* reply, int attribute_type);
-
-// True if a UDP socket with IP_TRANSPARENT is bound to `address`. False before Linux 5.10.
-[[nodiscard]] bool has_transparent_udp_socket(const sockaddr* address);
-
-// The inode numbers of the open, connected TCP sockets that processes of these control groups have
-// created. A group's ID is the inode number of its directory. Empty before Linux 5.8.
-[[nodiscard]] std::set<std::uint32_t> list_control_group_sockets(
-    const std::set<std::uint64_t>& group_ids);
 
 // Sets the mark that count_orphan_read_bytes requires, and wakes the peer without sending it stream
 // data. Returns false if there is no reason to keep the TCP socket open.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "platform/linux/process/priority_inheritance.h"
 #include "platform/linux/process/procfs.h"
 #include "platform/linux/process/ptrace.h"
 
@@ -33,6 +34,7 @@ class SyscallInjector {
   bool is_main_thread_;
   bool has_taken_child_signal_ = false;
   bool has_suppressed_stop_signal_ = false;
+  PriorityInheritance priority_{task_id_};
 };
 
 // Returns the address of a `syscall` instruction in one of the task's `mappings`, or 0.

@@ -16,7 +16,8 @@ constexpr DWORD kBaseHandleControlCode = 0x48000022;  // SIO_BASE_HANDLE
 
 constexpr ULONG kErrorEvents = kAbortEvent | kConnectFailureEvent;
 constexpr ULONG kInputEvents = kReceiveEvent | kAcceptEvent | kDisconnectEvent | kErrorEvents;
-constexpr ULONG kStreamEvents = kReceiveEvent | kSendEvent | kDisconnectEvent | kErrorEvents;
+constexpr ULONG kStreamEvents =
+    kReceiveEvent | kUrgentEvent | kSendEvent | kDisconnectEvent | kErrorEvents;
 
 // Outlives its watch while the kernel can write to it.
 struct Registration : OVERLAPPED {
@@ -32,7 +33,8 @@ struct Registration : OVERLAPPED {
   // together. With just one of them, Wine's server loops while the other is pending.
   [[nodiscard]] ULONG get_needed_events() const {
     constexpr ULONG kReadEvents = kReceiveEvent | kDisconnectEvent;
-    return (interest & kReadEvents) == kReadEvents ? interest : interest & ~kReadEvents;
+    return (interest & kReadEvents) == kReadEvents ? interest
+                                                   : interest & ~(kReadEvents | kUrgentEvent);
   }
 
   void set_interest(ULONG events) {
@@ -49,12 +51,12 @@ RegistrationsBySocket& get_thread_registrations() {
   return *registrations;
 }
 
-void add_interest(int socket, ULONG event) {
+void add_interest(int socket, ULONG events) {
   const auto entry = get_thread_registrations().find(socket);
   if (entry == get_thread_registrations().end()) return;
   Registration& registration = *entry->second;
-  if (registration.is_edge_triggered && (registration.interest & event) == 0)
-    registration.set_interest(registration.interest | event);
+  if (registration.is_edge_triggered && (registration.interest & events) != events)
+    registration.set_interest(registration.interest | events);
 }
 
 EventLoop::Readiness convert_events(ULONG events) {
@@ -63,7 +65,7 @@ EventLoop::Readiness convert_events(ULONG events) {
           .is_writable = (events & (kSendEvent | kErrorEvents)) != 0,
           // Winsock does not promise that a short read empties the queue, so only a read of 0 bytes
           // may end the input.
-          .has_urgent_data = is_peer_shut_down,
+          .has_urgent_data = is_peer_shut_down || (events & kUrgentEvent) != 0,
           .is_peer_shut_down = is_peer_shut_down,
           .has_error = (events & kErrorEvents) != 0};
 }
@@ -127,7 +129,7 @@ struct EventLoop::Poller {
   std::array<OVERLAPPED_ENTRY, 256> completions{};
 };
 
-void resume_input_poll(int socket) { add_interest(socket, kReceiveEvent); }
+void resume_input_poll(int socket) { add_interest(socket, kReceiveEvent | kUrgentEvent); }
 void resume_output_poll(int socket) { add_interest(socket, kSendEvent); }
 
 Result<> EventLoop::Watch::open(FileDescriptor descriptor, Trigger trigger) {

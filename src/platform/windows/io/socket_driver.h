@@ -8,6 +8,7 @@ namespace tocsin {
 inline constexpr DWORD kAfdPollControlCode = 0x12024;
 
 inline constexpr ULONG kReceiveEvent = 0x1;
+inline constexpr ULONG kUrgentEvent = 0x2;
 inline constexpr ULONG kSendEvent = 0x4;
 inline constexpr ULONG kDisconnectEvent = 0x8;
 inline constexpr ULONG kAbortEvent = 0x10;

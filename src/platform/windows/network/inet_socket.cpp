@@ -119,10 +119,7 @@ SocketResult<FileDescriptor> accept_client(int listener, SocketAddress* peer) {
   return client;
 }
 
-Result<FileDescriptor> start_connect(Protocol protocol, const SocketAddress& destination,
-                                     const std::optional<asio::ip::address>& transparent_source,
-                                     const std::optional<asio::ip::address>& /*public_address*/) {
-  if (transparent_source) TOCSIN_RETURN_IF_ERROR(check_transparent_permission());
+Result<FileDescriptor> start_connect(Protocol protocol, const SocketAddress& destination) {
   FileDescriptor result = open_socket(protocol, destination);
   if (result.is_valid() && protocol == Protocol::Tcp) {
     set_option(result.get(), IPPROTO_TCP, TCP_NODELAY);
@@ -136,18 +133,13 @@ Result<FileDescriptor> start_connect(Protocol protocol, const SocketAddress& des
   return result;
 }
 
-Result<FileDescriptor> open_datagram_socket(const SocketAddress& source, bool is_transparent) {
-  if (is_transparent) TOCSIN_RETURN_IF_ERROR(check_transparent_permission());
+Result<FileDescriptor> open_datagram_socket(const SocketAddress& source) {
   FileDescriptor result = open_socket(Protocol::Udp, source);
   if (!result.is_valid() || !bind_exclusively(result.get(), source))
     return make_socket_error("bind", Protocol::Udp, source);
   set_option(result.get(), SOL_SOCKET, SO_RCVBUF, kUdpReceiveBufferBytes);
   ignore_unreachable_ports(result.get());
   return result;
-}
-
-Result<> check_transparent_permission() {
-  return make_error("client_address=\"transparent\" is not available on Windows");
 }
 
 std::size_t get_descriptor_limit() { return std::size_t{1} << 24; }
@@ -193,6 +185,23 @@ SocketResult<std::size_t> send_some(int descriptor, ByteView data) {
     offset += *length;
   } while (offset < data.size());
   return offset;
+}
+
+// SIOCATMARK tells only whether urgent data is queued. FIONREAD counts the ordinary data of one
+// read, so the byte never overtakes any.
+std::optional<char> receive_urgent_byte(int descriptor) {
+  u_long ordinary_bytes = 0;
+  char byte = 0;
+  if (ioctlsocket(descriptor, FIONREAD, &ordinary_bytes) != 0 || ordinary_bytes > 0 ||
+      recv(descriptor, &byte, 1, MSG_OOB) != 1)
+    return std::nullopt;
+  return byte;
+}
+
+SocketResult<std::size_t> send_urgent_byte(int descriptor, char byte) {
+  const auto length = to_transfer_result(send(descriptor, &byte, 1, MSG_OOB));
+  if (!length) resume_output_poll(descriptor);
+  return length;
 }
 
 SocketResult<std::size_t> receive_datagram(int descriptor, std::span<char> buffer,

@@ -1,5 +1,7 @@
 // Windows has neither splice nor a view of another process's socket queues. These are the results
 // with which the callers also cope on a Linux kernel that lacks them.
+#include "platform/inet_socket.h"
+#include "platform/keepalive.h"
 #include "platform/socket_queues.h"
 #include "platform/splice_pipe.h"
 
@@ -31,10 +33,22 @@ bool is_tcp_handshake_pending(int /*diagnostics_socket*/, const sockaddr* /*loca
   return false;
 }
 
-std::uint32_t query_tcp_socket_inode(int /*diagnostics_socket*/, const sockaddr* /*local*/,
-                                     const sockaddr* /*remote*/) {
-  return 0;
+std::optional<Duration> query_keepalive_delay(int /*diagnostics_socket*/,
+                                              const sockaddr* /*server*/,
+                                              const sockaddr* /*client*/) {
+  return std::nullopt;
 }
+
+bool has_tcp_connection(int /*diagnostics_socket*/, const sockaddr* /*server*/,
+                        const sockaddr* /*client*/) {
+  return true;
+}
+
+void set_keepalive_interval(int /*descriptor*/, std::chrono::seconds /*interval*/) {}
+
+bool is_peer_unresponsive(int /*descriptor*/, Duration /*min_silence*/) { return false; }
+
+void discard_incoming_segments(int /*descriptor*/, bool /*is_enabled*/) {}
 
 std::size_t count_unread_tcp_bytes(int /*diagnostics_socket*/, const sockaddr* /*server*/,
                                    const sockaddr* /*client*/) {

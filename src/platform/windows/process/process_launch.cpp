@@ -55,9 +55,12 @@ Result<AttributeList> make_attribute_list(const std::vector<ProcessAttribute>& a
   return list;
 }
 
-Result<FileDescriptor> create_job(JOBOBJECT_EXTENDED_LIMIT_INFORMATION limits) {
+Result<FileDescriptor> create_job(const LaunchOptions& options) {
+  JOBOBJECT_EXTENDED_LIMIT_INFORMATION limits = options.limits;
   limits.BasicLimitInformation.LimitFlags |=
-      JOB_OBJECT_LIMIT_KILL_ON_JOB_CLOSE | JOB_OBJECT_LIMIT_DIE_ON_UNHANDLED_EXCEPTION;
+      options.outlives_job
+          ? JOB_OBJECT_LIMIT_BREAKAWAY_OK
+          : JOB_OBJECT_LIMIT_KILL_ON_JOB_CLOSE | JOB_OBJECT_LIMIT_DIE_ON_UNHANDLED_EXCEPTION;
   FileDescriptor job = adopt_handle(CreateJobObjectW(nullptr, nullptr));
   if (!job.is_valid() || !SetInformationJobObject(to_handle(job), JobObjectExtendedLimitInformation,
                                                   &limits, sizeof(limits))) {
@@ -104,7 +107,7 @@ Result<Path> find_service_program(const std::string& name, const Path& working_d
 Result<LaunchedProcess> launch_process(const LaunchOptions& options) {
   if (options.arguments.empty()) return make_error("cannot spawn a process: arguments is empty");
   TOCSIN_ASSIGN_OR_RETURN(program, find_program(options.arguments[0]));
-  TOCSIN_ASSIGN_OR_RETURN(job, create_job(options.limits));
+  TOCSIN_ASSIGN_OR_RETURN(job, create_job(options));
   HANDLE job_handle = to_handle(job);
   std::vector<HANDLE> handles = options.inherited_handles;
   std::vector<FileDescriptor> streams;
@@ -124,7 +127,8 @@ Result<LaunchedProcess> launch_process(const LaunchOptions& options) {
                           .hStdOutput = to_handle(streams[1]),
                           .hStdError = to_handle(streams[2])},
                          attribute_list.get()};
-  std::wstring command_line = to_utf16(join_command_line(options.arguments));
+  std::wstring command_line =
+      to_utf16(options.command_line.value_or(join_command_line(options.arguments)));
   std::wstring environment = make_environment_block(options.environment);
   const std::wstring directory = to_utf16(options.working_directory);
   PROCESS_INFORMATION created{};
@@ -132,7 +136,8 @@ Result<LaunchedProcess> launch_process(const LaunchOptions& options) {
     return options.token != nullptr ? CreateProcessAsUserW(options.token, arguments...)
                                     : CreateProcessW(arguments...);
   };
-  if (!create_process(to_utf16(program).c_str(), command_line.data(), nullptr, nullptr, TRUE,
+  if (!create_process(options.command_line ? nullptr : to_utf16(program).c_str(),
+                      command_line.data(), nullptr, nullptr, TRUE,
                       options.creation_flags | CREATE_SUSPENDED | CREATE_UNICODE_ENVIRONMENT |
                           EXTENDED_STARTUPINFO_PRESENT,
                       environment.data(), directory.empty() ? nullptr : directory.c_str(),

@@ -30,6 +30,9 @@ struct LaunchOptions {
   HANDLE token = nullptr;              // Null: the caller's.
   std::optional<std::string> desktop;  // STATION\DESKTOP. Absent: the caller's.
   JOBOBJECT_EXTENDED_LIMIT_INFORMATION limits{};
+  // If present, CreateProcess gets it unchanged, and takes the program from it.
+  std::optional<std::string> command_line;
+  bool outlives_job = false;  // Closing the job then kills nothing.
 };
 
 // Closing `job` kills the process and its descendants, so none survives the launching process.

@@ -6,11 +6,11 @@
 
 namespace tocsin {
 
-Result<ElfFile> ElfFile::open(const Path& path) {
+Result<ElfFile> ElfFile::open(const Path& path, Elf_Cmd mode) {
   TOCSIN_ASSIGN_OR_RETURN(file, open_regular_file(path));
   elf_version(EV_CURRENT);
   ElfFile elf;
-  elf.handle_.reset(elf_begin(file.get(), ELF_C_READ_MMAP, nullptr));
+  elf.handle_.reset(elf_begin(file.get(), mode, nullptr));
   elf.file_ = std::move(file);
   if (elf_kind(elf.get_handle()) != ELF_K_ELF) {
     return make_error("path={} is not an ELF file", path.string());

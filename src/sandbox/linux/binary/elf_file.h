@@ -13,7 +13,7 @@ namespace tocsin {
 // An ELF file opened with libelf.
 class ElfFile {
  public:
-  [[nodiscard]] static Result<ElfFile> open(const Path& path);
+  [[nodiscard]] static Result<ElfFile> open(const Path& path, Elf_Cmd mode = ELF_C_READ_MMAP);
 
   [[nodiscard]] Elf* get_handle() const { return handle_.get(); }
   // Returns the first program header of a PT_* type.

@@ -79,4 +79,14 @@ std::vector<FrameTable::FunctionRange> FrameTable::scan_records() const {
   return functions;
 }
 
+bool FrameTable::may_hold_musl() const {
+  // The message of strerror(0), which every program with musl's stdio has.
+  constexpr ByteView kMuslText = "No error information";
+  if (!may_hold_musl_) {
+    may_hold_musl_ = !file_.find_segment(PT_INTERP) &&
+                     file_.get_section_content(".rodata").find(kMuslText) != ByteView::npos;
+  }
+  return *may_hold_musl_;
+}
+
 }  // namespace tocsin

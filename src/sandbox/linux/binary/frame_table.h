@@ -27,6 +27,9 @@ class FrameTable {
   // Returns module offsets, or two zeros.
   [[nodiscard]] FunctionRange find_function(std::uint64_t module_offset) const;
   [[nodiscard]] const std::vector<FunctionRange>& list_functions() const;
+  // Whether the file is musl, or a static executable with musl's code, which has no such
+  // information.
+  [[nodiscard]] bool may_hold_musl() const;
 
  private:
   [[nodiscard]] std::int64_t load_field(std::uint64_t file_offset) const;
@@ -37,6 +40,7 @@ class FrameTable {
   ElfFile file_;
   std::unique_ptr<Dwarf_CFI, decltype(&dwarf_cfi_end)> table_;
   std::uint64_t link_address_;
+  mutable std::optional<bool> may_hold_musl_;
   mutable std::vector<FunctionRange> scanned_functions_;  // Sorted. Filled on demand.
 };
 

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "platform/linux/io/open_file.h"
+#include "sandbox/linux/binary/epilogue_search.h"
 #include "sandbox/pages.h"
 
 namespace tocsin {
@@ -16,6 +17,7 @@ constexpr std::size_t kMaxCachedTableCount = 64;
 // Indexed by the DWARF register numbers of the System V x86-64 ABI.
 using DwarfRegisters = std::array<std::uint64_t, 17>;
 constexpr std::size_t kReturnValue = 0;
+constexpr std::size_t kFramePointer = 6;
 constexpr std::size_t kStackPointer = 7;
 constexpr std::size_t kInstructionPointer = 16;
 
@@ -29,6 +31,8 @@ DwarfRegisters convert_registers(const Registers& values) {
 class StackReader {
  public:
   explicit StackReader(int task_id) : task_id_(task_id) {}
+
+  [[nodiscard]] int get_task_id() const { return task_id_; }
 
   std::optional<std::uint64_t> read_word(std::uint64_t address) {
     if (address % sizeof(std::uint64_t) != 0) return read_task_word(task_id_, address);
@@ -105,8 +109,22 @@ std::optional<DwarfRegisters> apply_frame_rules(StackReader& stack, Dwarf_Frame*
 }
 
 std::optional<DwarfRegisters> unwind_frame(StackReader& stack, const FrameTable::Rules& rules,
-                                           DwarfRegisters registers, StackFrame& layout) {
+                                           DwarfRegisters registers, StackFrame& layout,
+                                           bool searches_epilogue) {
   if (rules) return apply_frame_rules(stack, rules.get(), registers, layout);
+  constexpr std::array<std::size_t, 6> kSavedRegisters = {3, kFramePointer, 12, 13, 14, 15};
+  if (const auto slots = searches_epilogue
+                             ? search_epilogue(stack.get_task_id(), registers[kInstructionPointer],
+                                               registers[kStackPointer], registers[kFramePointer])
+                             : std::nullopt) {
+    registers[kStackPointer] = layout.first_saved_slot = layout.return_slot = slots->return_slot;
+    for (std::size_t index = 0; index < kSavedRegisters.size(); ++index) {
+      const std::uint64_t slot = slots->saved_slots.at(index);
+      if (slot == 0) continue;
+      registers.at(kSavedRegisters.at(index)) = stack.read_word(slot).value_or(0);
+      layout.first_saved_slot = std::min(layout.first_saved_slot, slot);
+    }
+  }
   // glibc's clone has no frame information around its syscall; it is a leaf function there.
   registers[kInstructionPointer] = stack.read_word(registers[kStackPointer]).value_or(0);
   registers[kStackPointer] += sizeof(std::uint64_t);
@@ -146,7 +164,8 @@ std::vector<StackFrame> StackUnwinder::list_frames(int task_id, const Registers&
     if (stop_outside_runtime && !modules.is_runtime_library(address)) break;
     const FrameTable* table = find_frame_table(task_id, module->path);
     if (table == nullptr) break;
-    frame = unwind_frame(stack, table->find_rules(module_offset), *frame, frames.back());
+    const FrameTable::Rules rules = table->find_rules(module_offset);
+    frame = unwind_frame(stack, rules, *frame, frames.back(), !rules && table->may_hold_musl());
   }
   return frames;
 }

@@ -18,7 +18,10 @@ std::optional<std::uint64_t> CallInjector::run_call(const SystemCall& call) {
   for (int stop_count = 0; stop_count < kMaxStopCount; ++stop_count) {
     if (!has_started) write_registers(task_id_, registers);
     resume_task(task_id_, ResumeMode::Step);
-    const auto event = tasks_.wait_for_event();
+    auto event = tasks_.wait_for_event();
+    while (event && event->kind == TaskEventKind::Syscall &&
+           blocked_task_ids_.erase(event->task_id) != 0)
+      event = tasks_.wait_for_event();
     if (!event || event->task_id != task_id_ || event->is_termination()) break;
     const Registers result = read_registers(task_id_).value_or(registers);
     has_started = result.rip != registers.rip;

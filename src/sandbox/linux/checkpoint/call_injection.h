@@ -1,18 +1,24 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "sandbox/linux/replay/task_table.h"
 
 namespace tocsin {
 
-// Makes a stopped task run system calls, while all other tasks of the table are stopped. It
-// discards the signals that the task would receive, and leaves the task's registers changed.
+// Makes a stopped task run system calls, while all other tasks of the table are stopped, or are in
+// blocked_task_ids. One of those leaves the set if it stops at the end of its system call.
+// It discards the signals that the task would receive, and leaves the task's registers changed.
 class CallInjector {
  public:
   // registers.rip is at a `syscall` instruction.
-  CallInjector(TaskTable& tasks, int task_id, const Registers& registers)
-      : tasks_(tasks), task_id_(task_id), registers_(registers) {}
+  CallInjector(TaskTable& tasks, int task_id, const Registers& registers,
+               std::set<int>& blocked_task_ids)
+      : tasks_(tasks),
+        task_id_(task_id),
+        registers_(registers),
+        blocked_task_ids_(blocked_task_ids) {}
 
   // Returns the call's result, or std::nullopt if it failed or the task has ended.
   std::optional<std::uint64_t> run_call(const SystemCall& call);
@@ -26,6 +32,7 @@ class CallInjector {
   TaskTable& tasks_;
   int task_id_;
   Registers registers_;
+  std::set<int>& blocked_task_ids_;
 };
 
 }  // namespace tocsin

@@ -20,10 +20,6 @@
 namespace tocsin {
 namespace {
 
-// Writing this much back takes about 5 ms.
-constexpr std::uint64_t kMaxSnapshotBytes = std::uint64_t{32} << 20;
-// CPU time cannot be restored, and counts towards a process's RLIMIT_CPU.
-constexpr Duration kMaxCpuTime = std::chrono::milliseconds(500);
 // An orphan stays a zombie until the replica is replaced, and counts towards RLIMIT_NPROC.
 constexpr std::size_t kMaxForkCount = 64;
 constexpr std::size_t kUnobservedDescriptorCount = 2;
@@ -66,13 +62,16 @@ bool install_filter(CallInjector& injector, const Bytes& instructions) {
 
 }  // namespace
 
-std::unique_ptr<Checkpoint> Checkpoint::create(TaskTable& tasks, CheckpointFilters& filters) {
+std::unique_ptr<Checkpoint> Checkpoint::create(TaskTable& tasks, CheckpointFilters& filters,
+                                               const CheckpointLimits& limits) {
   auto checkpoint = std::make_unique<Checkpoint>(tasks);
-  std::uint64_t remaining_bytes = kMaxSnapshotBytes;
+  std::uint64_t remaining_bytes = limits.max_snapshot_bytes;
   for (const int process_id : tasks.get_process_ids()) {
     if (!checkpoint->save_process(process_id, remaining_bytes)) return nullptr;
   }
-  checkpoint->cpu_time_limit_ = sum_cpu_times(checkpoint->processes_) + kMaxCpuTime;
+  if (limits.restores_files) checkpoint->files_.emplace();
+  checkpoint->snapshot_bytes_ = limits.max_snapshot_bytes - remaining_bytes;
+  checkpoint->cpu_time_limit_ = sum_cpu_times(checkpoint->processes_) + limits.max_cpu_time;
   if (!checkpoint->install_filters(filters)) return nullptr;
   checkpoint->note_external_writes();
   return checkpoint->restore_replica() ? std::move(checkpoint) : nullptr;
@@ -107,7 +106,7 @@ bool Checkpoint::install_filters(CheckpointFilters& filters) {
       filters.emplace(free_descriptors, std::move(*filter));
     }
     const ThreadSnapshot& main_thread = process.threads.at(process_id);
-    CallInjector injector(tasks_, process_id, main_thread.registers);
+    CallInjector injector(tasks_, process_id, main_thread.registers, blocked_task_ids_);
     process.program_break = injector.run_call({SYS_brk}).value_or(0);
     for (const std::uint64_t number : kRestoredSignals) {
       const std::uint64_t address = injector.get_data_address(kSignalActionBytes);
@@ -135,6 +134,15 @@ std::optional<ModuleMap> Checkpoint::get_modules(int task_id) const {
   return process->second.memory.get_modules();
 }
 
+bool Checkpoint::record_call(int task_id) {
+  const auto registers = read_registers(task_id);
+  if (!registers) return false;
+  const SystemCall call{registers->orig_rax, get_syscall_arguments(*registers)};
+  return record_reversible_call(processes_, tasks_.get_tasks().at(task_id).process_id, task_id,
+                                call) ||
+         (call.number == SYS_openat && files_ && files_->record_open(task_id, call));
+}
+
 void Checkpoint::observe_event(const TaskEvent& event) {
   if (!is_valid()) return;
   if (event.kind == TaskEventKind::Signal || event.kind == TaskEventKind::Interrupted) {
@@ -143,18 +151,16 @@ void Checkpoint::observe_event(const TaskEvent& event) {
   }
   task_ids_in_calls_.insert(event.task_id);
   if (event.kind == TaskEventKind::Seccomp) {
-    const auto registers = read_registers(event.task_id);
-    if (!registers ||
-        !record_reversible_call(processes_, tasks_.get_tasks().at(event.task_id).process_id,
-                                event.task_id,
-                                {registers->orig_rax, get_syscall_arguments(*registers)})) {
-      invalidate();
-    }
+    if (!record_call(event.task_id)) invalidate();
   } else if (event.is_task_creation()) {
     const auto child = tasks_.get_tasks().find(event.value);
     if (child != tasks_.get_tasks().end() && child->second.process_id != event.value) return;
     has_forked_ = true;
-    if (++fork_count_ > kMaxForkCount) invalidate();
+    // An initial process reaps its own children.
+    const auto parent = tasks_.get_tasks().find(event.task_id);
+    const bool may_be_orphaned =
+        parent == tasks_.get_tasks().end() || !processes_.contains(parent->second.process_id);
+    if (may_be_orphaned && ++fork_count_ > kMaxForkCount) invalidate();
   } else if (event.is_termination() ? is_initial_task(event.task_id)
                                     : event.kind != TaskEventKind::Syscall) {
     invalidate();
@@ -166,11 +172,17 @@ void Checkpoint::observe_delivery(int signal_number) {
   if (signal_number != SIGCHLD && signal_number != SIGPIPE) invalidate();
 }
 
-void Checkpoint::interrupt_tasks() {
+void Checkpoint::interrupt_tasks(std::set<int> blocked_task_ids) {
   if (sum_cpu_times(processes_) > cpu_time_limit_) invalidate();
+  // Calls are injected into the main threads, and the end of a child can wake any thread.
+  std::erase_if(blocked_task_ids, [this](int task_id) {
+    const auto process = processes_.find(task_id);
+    return has_forked_ || (process != processes_.end() && process->second.threads.size() > 1);
+  });
+  blocked_task_ids_ = std::move(blocked_task_ids);
   for (const auto& [task_id, task] : tasks_.get_tasks()) {
     // Only a stopped task has readable registers.
-    if (read_registers(task_id)) continue;
+    if (blocked_task_ids_.contains(task_id) || read_registers(task_id)) continue;
     interrupt_task(task_id);
     running_task_ids_.insert(task_id);
   }
@@ -189,6 +201,7 @@ bool Checkpoint::wait_for_stops() {
     const auto event = must_wait ? tasks_.wait_for_event() : tasks_.poll_pending_event();
     if (!event) return !must_wait && tasks_.is_init_alive();
     running_task_ids_.erase(event->task_id);
+    blocked_task_ids_.erase(event->task_id);
     if (event->is_task_creation() && event->value != 0) running_task_ids_.insert(event->value);
     // A call that has not started never will.
     observe_event(event->kind == TaskEventKind::Seccomp
@@ -202,7 +215,8 @@ bool Checkpoint::end_new_threads() {
   for (const int task_id : tasks_.get_task_ids()) {
     if (is_initial_task(task_id)) continue;
     const int process_id = tasks_.get_tasks().at(task_id).process_id;
-    CallInjector(tasks_, task_id, processes_.at(process_id).threads.at(process_id).registers)
+    CallInjector(tasks_, task_id, processes_.at(process_id).threads.at(process_id).registers,
+                 blocked_task_ids_)
         .run_call({SYS_exit});
     if (tasks_.get_tasks().contains(task_id)) return false;
   }
@@ -210,7 +224,8 @@ bool Checkpoint::end_new_threads() {
 }
 
 bool Checkpoint::undo_calls(int process_id, ProcessSnapshot& process) {
-  CallInjector injector(tasks_, process_id, process.threads.at(process_id).registers);
+  CallInjector injector(tasks_, process_id, process.threads.at(process_id).registers,
+                        blocked_task_ids_);
   while (has_forked_ && injector.run_call({SYS_wait4, {~0ULL, 0, WNOHANG | __WALL}}) > 0) {
   }
   // A break that has moved without a page fault holds no data, and the next brk call replaces it.
@@ -237,18 +252,33 @@ bool Checkpoint::undo_calls(int process_id, ProcessSnapshot& process) {
              calls, [&](const SystemCall& call) { return injector.run_call(call).has_value(); });
 }
 
-bool Checkpoint::restore_threads(ProcessSnapshot& process) {
+// Discards their pending signals, and lets them leave the calls in which they have stopped.
+bool Checkpoint::reset_kernel_states(const ProcessSnapshot& process) {
   bool includes_process_queue = true;
   for (const auto& [task_id, thread] : process.threads) {
+    if (blocked_task_ids_.contains(task_id)) continue;
     if (has_pending_signal(task_id, std::exchange(includes_process_queue, false)) ||
         task_ids_in_calls_.contains(task_id)) {
       write_signal_mask(task_id, 0);
-      if (!CallInjector(tasks_, task_id, thread.registers).run_call({SYS_getpid})) return false;
+      if (!CallInjector(tasks_, task_id, thread.registers, blocked_task_ids_)
+               .run_call({SYS_getpid}))
+        return false;
     }
     if (has_watchpoints_ && !set_write_watchpoints(task_id, {})) return false;
-    if (!restore_thread(task_id, thread)) return false;
   }
   return true;
+}
+
+bool Checkpoint::restore_threads(const ProcessSnapshot& process) const {
+  return std::ranges::all_of(process.threads, [this](const auto& entry) {
+    return blocked_task_ids_.contains(entry.first) || restore_thread(entry.first, entry.second);
+  });
+}
+
+std::vector<int> Checkpoint::list_stopped_tasks() const {
+  std::vector<int> task_ids = tasks_.get_task_ids();
+  std::erase_if(task_ids, [this](int task_id) { return blocked_task_ids_.contains(task_id); });
+  return task_ids;
 }
 
 void Checkpoint::note_external_writes() {
@@ -264,13 +294,25 @@ void Checkpoint::save_code(int task_id, std::uint64_t address, std::size_t lengt
 
 bool Checkpoint::restore_replica() {
   if (!wait_for_stops() || !end_new_threads()) return false;
+  std::set<int> unchanged_process_ids;
   for (auto& [process_id, process] : processes_) {
     for (const auto& [address, code] : std::exchange(process.original_code, {})) {
       if (!overwrite_task_memory(process_id, address, code)) return false;
     }
-    if (!undo_calls(process_id, process)) return false;
+    if (blocked_task_ids_.contains(process_id)) {
+      unchanged_process_ids.insert(process_id);
+    } else if (!undo_calls(process_id, process)) {
+      return false;
+    }
   }
+  for (const auto& [process_id, process] : processes_) {
+    if (!reset_kernel_states(process)) return false;
+  }
+  if (!std::ranges::includes(blocked_task_ids_, unchanged_process_ids)) return false;
+  // Before the logs among the descriptors are truncated: a saved file may have their new lines.
+  if (files_ && !files_->restore_files()) return false;
   for (auto& [process_id, process] : processes_) {
+    if (unchanged_process_ids.contains(process_id)) continue;
     if (!restore_threads(process) || !process.memory.restore_pages() ||
         !process.descriptors.restore_files())
       return false;

@@ -5,9 +5,11 @@
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/timerfd.h>
 
 #include <algorithm>
 
+#include "platform/files.h"
 #include "platform/linux/io/borrowed_descriptor.h"
 #include "platform/linux/io/open_file.h"
 #include "platform/linux/network/replica_network.h"
@@ -20,6 +22,17 @@ namespace {
 
 constexpr std::size_t kMaxDescriptorCount = 256;
 constexpr std::size_t kMaxWaitingConnectionCount = 8;
+
+// The lines of /proc/self/fdinfo have each entry's descriptor, events, data and file.
+Bytes describe_epoll_entries(int epoll_descriptor) {
+  return read_file(fmt::format("/proc/self/fdinfo/{}", epoll_descriptor)).value_or("");
+}
+
+bool is_hung_up(int socket) {
+  pollfd entry{socket};
+  poll_descriptors({&entry, 1}, Duration::zero());
+  return (entry.revents & POLLHUP) != 0 && count_pipe_bytes(socket) == 0;
+}
 
 }  // namespace
 
@@ -45,14 +58,24 @@ bool DescriptorSnapshot::add_descriptor(int descriptor) {
     entry.kind = Kind::Device;
   } else if (S_ISSOCK(file.mode)) {
     entry.kind = get_bound_endpoint(duplicate) ? Kind::NetworkSocket : Kind::Queue;
+    if (entry.kind == Kind::Queue && is_hung_up(duplicate)) entry.kind = Kind::ClosedSocket;
     // A connection inherits SO_LINGER, and then its close could block.
     if (is_lingering_socket(duplicate)) return false;
   } else if (S_ISFIFO(file.mode) && count_pipe_bytes(duplicate) == 1) {
     entry.kind = Kind::LockPipe;
-  } else if (S_ISFIFO(file.mode) || path.ends_with("anon_inode:[eventfd]")) {
+  } else if (S_ISFIFO(file.mode)) {
     entry.kind = Kind::Queue;
+  } else if (path.ends_with("anon_inode:[eventfd]")) {
+    // Asio never reads its eventfd, and wakes a thread by renewing the edge-triggered epoll entry.
+    entry.kind = wait_until_readable(duplicate, {}) ? Kind::Other : Kind::Queue;
+  } else if (path.ends_with("anon_inode:[timerfd]")) {
+    // Setting the timer back would lose an unread expiration.
+    if (timerfd_gettime(duplicate, &entry.timer) == 0 && !wait_until_readable(duplicate, {}))
+      entry.kind = Kind::Timer;
   } else if (path.ends_with("anon_inode:[eventpoll]")) {
-    entry.kind = Kind::Queue;
+    entry.kind = Kind::Epoll;
+    entry.epoll_entries = describe_epoll_entries(duplicate);
+    if (wait_until_readable(duplicate, {})) return false;
     const auto interests = list_epoll_entries(duplicate);
     const auto is_one_shot = [](const EpollEntry& interest) {
       return (interest.events & EPOLLONESHOT) != 0;
@@ -79,6 +102,17 @@ bool DescriptorSnapshot::record_transfer(const SystemCall& call) {
   }
 }
 
+bool DescriptorSnapshot::record_control_call(const SystemCall& call) {
+  const auto entry = entries_.find(static_cast<int>(call.arguments[0]));
+  if (entry == entries_.end()) return false;
+  entry->second.is_written = true;
+  return entry->second.kind == (call.number == SYS_epoll_ctl ? Kind::Epoll : Kind::Timer);
+}
+
+bool DescriptorSnapshot::is_closed_socket(int descriptor) const {
+  return contains(descriptor) && entries_.at(descriptor).kind == Kind::ClosedSocket;
+}
+
 std::vector<SystemCall> DescriptorSnapshot::plan_closing() const {
   std::vector<SystemCall> calls;
   // Since Linux 6.2 the size of this directory is the number of descriptors. Before that it is 0.
@@ -92,15 +126,30 @@ std::vector<SystemCall> DescriptorSnapshot::plan_closing() const {
   return calls;
 }
 
+bool DescriptorSnapshot::restore_file(Entry& entry) {
+  const int duplicate = entry.duplicate.get();
+  const bool is_written = std::exchange(entry.is_written, false);
+  switch (entry.kind) {
+    case Kind::LockPipe:
+      return count_pipe_bytes(duplicate) == 1;
+    case Kind::Log:
+      return !is_written || truncate_appended_data(duplicate, entry.log_size, entry.log_offset);
+    case Kind::Timer:
+      return timerfd_settime(duplicate, 0, &entry.timer, nullptr) == 0;
+    case Kind::Epoll:
+      if (!is_written) return true;
+      std::ignore = take_epoll_events(duplicate, kMaxDescriptorCount);
+      return describe_epoll_entries(duplicate) == entry.epoll_entries;
+    default:
+      return true;
+  }
+}
+
 bool DescriptorSnapshot::restore_files() {
   std::vector<pollfd> queues;
   for (auto& [descriptor, entry] : entries_) {
     if (entry.kind >= Kind::Queue) queues.push_back({entry.duplicate.get(), POLLIN, 0});
-    if (entry.kind == Kind::LockPipe && count_pipe_bytes(entry.duplicate.get()) != 1) return false;
-    if (entry.kind == Kind::Log && std::exchange(entry.is_written, false) &&
-        !truncate_appended_data(entry.duplicate.get(), entry.log_size, entry.log_offset)) {
-      return false;
-    }
+    if (!restore_file(entry)) return false;
   }
   const auto is_occupied = [](const pollfd& queue) {
     return (queue.revents & (POLLIN | POLLERR)) != 0;

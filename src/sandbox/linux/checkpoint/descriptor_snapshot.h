@@ -1,5 +1,6 @@
 #pragma once
 
+#include <ctime>
 #include <map>
 #include <optional>
 #include <vector>
@@ -20,9 +21,14 @@ class DescriptorSnapshot {
   // Whether restore_files undoes or detects this transfer on one of the descriptors.
   [[nodiscard]] bool record_transfer(const SystemCall& call);
 
+  // Likewise for an epoll_ctl call on an entry that is older than the run, or a timerfd_settime.
+  [[nodiscard]] bool record_control_call(const SystemCall& call);
+  [[nodiscard]] bool is_closed_socket(int descriptor) const;
+
   // Returns the calls that close the descriptors which the process has opened since.
   [[nodiscard]] std::vector<SystemCall> plan_closing() const;
-  // Truncates logs, and discards waiting connections. Fails if other data is still queued.
+  // Truncates logs, sets timers back, and discards waiting connections and edge-triggered events.
+  // Fails if other data is still queued, or if an epoll instance has other entries.
   [[nodiscard]] bool restore_files();
 
  private:
@@ -31,7 +37,10 @@ class DescriptorSnapshot {
     Device,         // /dev/null, /dev/zero or a random device.
     Log,            // A file that can only be appended to.
     LockPipe,       // A pipe that holds one byte while its lock is free, as in libuv.
-    Queue,          // A pipe, Unix socket, eventfd or epoll instance, which is empty between runs.
+    ClosedSocket,   // One end of a pair whose other end is closed. The JVM copies it over sockets.
+    Timer,          // A timerfd.
+    Queue,          // A pipe, Unix socket or eventfd, which is empty between runs.
+    Epoll,          // Also empty.
     NetworkSocket,  // Also empty, and unable to carry a descriptor.
   };
 
@@ -41,10 +50,14 @@ class DescriptorSnapshot {
     std::uint64_t log_size = 0;
     std::uint64_t log_offset = 0;
     bool is_written = false;
+    Bytes epoll_entries{};
+    itimerspec timer{};
   };
 
   explicit DescriptorSnapshot(int process_id) : process_id_(process_id) {}
   [[nodiscard]] bool add_descriptor(int descriptor);
+
+  [[nodiscard]] static bool restore_file(Entry& entry);
 
   int process_id_;
   std::map<int, Entry> entries_;

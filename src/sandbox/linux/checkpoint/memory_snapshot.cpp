@@ -20,12 +20,28 @@ bool is_zero_filled(const MemoryMapping& mapping) {
 
 std::vector<AddressRange> list_populated_anonymous_ranges(int process_id,
                                                           const ModuleMap& modules) {
-  std::vector<AddressRange> ranges;
+  // One scan covers the stacks of a thread pool with their guard pages.
+  constexpr std::uint64_t kMaxGapBytes = 64 << 10;
+  const auto is_included = [](const MemoryMapping& mapping) {
+    return mapping.is_writable && is_zero_filled(mapping);
+  };
+  std::vector<AddressRange> spans;
   for (const MemoryMapping& mapping : modules.get_mappings()) {
-    if (mapping.is_writable && is_zero_filled(mapping))
-      ranges.push_back({mapping.start, mapping.end});
+    if (!is_included(mapping)) continue;
+    if (spans.empty() || mapping.start - spans.back().end > kMaxGapBytes)
+      spans.push_back({mapping.start});
+    spans.back().end = mapping.end;
   }
-  return list_populated_ranges(process_id, ranges);
+  std::vector<AddressRange> ranges;
+  for (const auto [start, end] : list_populated_ranges(process_id, spans)) {
+    for (auto mapping =
+             std::ranges::upper_bound(modules.get_mappings(), start, {}, &MemoryMapping::end);
+         mapping != modules.get_mappings().end() && mapping->start < end; ++mapping) {
+      if (is_included(*mapping))
+        ranges.push_back({std::max(start, mapping->start), std::min(end, mapping->end)});
+    }
+  }
+  return ranges;
 }
 
 }  // namespace

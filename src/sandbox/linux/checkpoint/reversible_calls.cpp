@@ -77,7 +77,9 @@ constexpr Numbers kTransientCalls = {SYS_brk,
 constexpr Numbers kTransferCalls = {SYS_read,     SYS_write,   SYS_recvfrom, SYS_sendto,
                                     SYS_readv,    SYS_writev,  SYS_recvmsg,  SYS_sendmsg,
                                     SYS_recvmmsg, SYS_sendmmsg};
-constexpr Numbers kDescriptorCalls = {SYS_close, SYS_shutdown, SYS_lseek, SYS_getdents64};
+constexpr Numbers kDescriptorCalls = {SYS_close,      SYS_shutdown,  SYS_lseek,
+                                      SYS_getdents64, SYS_pwrite64,  SYS_ftruncate,
+                                      SYS_fsync,      SYS_fdatasync, SYS_flock};
 
 // Their effects end with the calling thread, or with its process.
 constexpr Numbers kThreadCalls = {SYS_exit, SYS_rseq, SYS_set_robust_list, SYS_set_tid_address,
@@ -135,6 +137,10 @@ class CallRecorder {
     });
   }
 
+  bool record_control_call() {
+    return own_process_ != nullptr && own_process_->descriptors.record_control_call(call_);
+  }
+
   bool record_descriptor_call() {
     switch (call_.number) {
       case SYS_socket:  // It can reach only back-end stubs and the service's own queues.
@@ -154,12 +160,16 @@ class CallRecorder {
         return is_one_of(arguments_[1], {FIONREAD, TCGETS}) ||
                (is_new_descriptor(arguments_[0]) && is_one_of(arguments_[1], {FIONBIO}));
       case SYS_epoll_ctl:  // Closing a descriptor removes its entry.
-        return is_new_descriptor(arguments_[2]);
+        return is_new_descriptor(arguments_[2]) || record_control_call();
+      case SYS_timerfd_settime:
+        return is_new_descriptor(arguments_[0]) || record_control_call();
       case SYS_dup:
         return is_new_descriptor(arguments_[0]);
       case SYS_dup2:
       case SYS_dup3:
-        return is_new_descriptor(arguments_[0]) && own_process_ == nullptr;
+        if (own_process_ == nullptr) return is_new_descriptor(arguments_[0]);
+        return is_new_descriptor(arguments_[1]) &&
+               own_process_->descriptors.is_closed_socket(static_cast<int>(arguments_[0]));
       default:
         return false;
     }
@@ -168,7 +178,10 @@ class CallRecorder {
   bool record_memory_call() {
     switch (call_.number) {
       case SYS_mmap:
-        if ((arguments_[3] & MAP_SHARED) != 0) return false;
+        // A file that the run has opened is read-only, or is restored.
+        if ((arguments_[3] & MAP_SHARED) != 0 &&
+            ((arguments_[3] & MAP_ANONYMOUS) != 0 || !is_new_descriptor(arguments_[4])))
+          return false;
         return (arguments_[3] & MAP_FIXED) == 0 ? record_range_change(0, 0)
                                                 : record_range_change(arguments_[0], arguments_[1]);
       case SYS_mremap:
@@ -213,11 +226,18 @@ class CallRecorder {
     });
   }
 
-  // Writable pages are written back anyway.
+  // Writable pages are written back anyway. A thread that exits also discards its empty guard page.
   bool can_discard_range() {
     const std::uint64_t address = arguments_[0];
     return holds_for_ancestors([&](const ProcessSnapshot& process) {
-             const MemoryMapping* mapping = process.memory.get_modules().find_mapping(address);
+             const ModuleMap& modules = process.memory.get_modules();
+             const MemoryMapping* mapping = modules.find_mapping(address);
+             if (mapping != nullptr && mapping->is_reservation()) {
+               const AddressRange guard{mapping->start, mapping->end};
+               if (!list_populated_ranges(process.threads.begin()->first, {&guard, 1}).empty())
+                 return false;
+               mapping = modules.find_mapping(guard.end);
+             }
              return mapping != nullptr && mapping->is_writable &&
                     arguments_[1] <= mapping->end - address;
            }) ||
@@ -266,6 +286,14 @@ Result<SeccompProgram> compile_checkpoint_filter(std::span<const int> free_descr
     policy.add_rule(kAllowSyscall, SYS_epoll_ctl, {{2, Kind::Equal, descriptor}});
     policy.add_rule(kAllowSyscall, SYS_setsockopt,
                     {{0, Kind::Equal, descriptor}, {1, Kind::Equal, IPPROTO_TCP}});
+    for (const std::uint64_t option : {SO_RCVTIMEO, SO_SNDTIMEO, SO_KEEPALIVE}) {
+      policy.add_rule(
+          kAllowSyscall, SYS_setsockopt,
+          {{0, Kind::Equal, descriptor}, {1, Kind::Equal, SOL_SOCKET}, {2, Kind::Equal, option}});
+    }
+    for (const std::uint64_t command : {F_GETFL, F_SETFL, F_GETFD, F_SETFD})
+      policy.add_rule(kAllowSyscall, SYS_fcntl,
+                      {{0, Kind::Equal, descriptor}, {1, Kind::Equal, command}});
   }
   return policy.compile();
 }

@@ -4,6 +4,7 @@
 #include <sys/syscall.h>
 
 #include <algorithm>
+#include <cctype>
 
 #include "platform/linux/confinement/seccomp.h"
 #include "platform/linux/process/procfs.h"
@@ -30,9 +31,9 @@ Bytes read_log_message(int task_id, const Registers& registers) {
   if (registers.orig_rax != SYS_sendto && registers.orig_rax != SYS_write) return {};
   const Bytes text =
       read_task_memory(task_id, registers.rsi, std::min<std::size_t>(registers.rdx, kMaxTextBytes));
-  if (registers.orig_rax == SYS_sendto) {
-    return text.starts_with('<') && static_cast<std::int64_t>(registers.rax) < 0 ? text : Bytes();
-  }
+  if (registers.orig_rax == SYS_sendto)
+    return text.starts_with('<') && text.size() > 1 && std::isdigit(text[1] & 0x7f) != 0 ? text
+                                                                                         : Bytes();
   const std::string path = read_task_link(task_id, fmt::format("fd/{}", registers.rdi));
   return path.find("/log/") != std::string::npos || path.ends_with(".log") ? text : Bytes();
 }
@@ -40,17 +41,13 @@ Bytes read_log_message(int task_id, const Registers& registers) {
 }  // namespace
 
 void FailureLog::observe_syscall_stop(int task_id) {
-  auto registers = read_registers(task_id);
+  const auto registers = read_registers(task_id);
   if (!registers || !is_at_syscall_exit(task_id)) return;
   if (const Bytes text = read_log_message(task_id, *registers); !text.empty())
     append_entry(log_messages_, '"' + escape_bytes(text, kMaxTextBytes) + '"', kMaxLogMessageCount);
   const std::int64_t error_number = static_cast<std::int64_t>(-registers->rax);
   if (std::ranges::count(kSandboxErrors, error_number) == 0) return;
   const Path path = read_path_argument(task_id, *registers).value_or(Path());
-  if (registers->orig_rax == SYS_connect && path == "/dev/log") {
-    registers->rax = 0;
-    return write_registers(task_id, *registers);
-  }
   // Callers of clone3 fall back to clone, and libraries do without the kernel's files.
   if (absent_paths_->contains(path) || registers->orig_rax == SYS_clone3 ||
       path.native().starts_with("/sys/"))

@@ -16,7 +16,7 @@ class FailureLog {
   // The live service could not use absent_paths either. The set must outlive the log.
   explicit FailureLog(const std::set<std::string>& absent_paths) : absent_paths_(&absent_paths) {}
 
-  // Call at each Syscall stop. A connection to syslog appears to succeed.
+  // Call at each Syscall stop.
   void observe_syscall_stop(int task_id);
   // Returns clauses that each start with "; ", or nothing.
   [[nodiscard]] std::string describe_failures() const;

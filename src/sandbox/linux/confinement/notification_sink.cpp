@@ -13,6 +13,7 @@ namespace {
 
 constexpr std::string_view kVariablePrefix = "NOTIFY_SOCKET=";
 constexpr std::string_view kSinkPath = "/dev/shm/tocsin-notify";
+constexpr const char* kReadinessPath = "/dev/shm/tocsin-ready";
 
 }  // namespace
 
@@ -35,6 +36,14 @@ FileDescriptor bind_notification_sink() {
   return sink;
 }
 
-void discard_notifications(int sink) { std::ignore = receive_available(sink, Protocol::Udp); }
+void discard_notifications(int sink) {
+  if (receive_available(sink, Protocol::Udp).data.find("READY=1") != Bytes::npos)
+    std::ignore = write_file(kReadinessPath, "");
+}
+
+bool has_announced_readiness(int init_process_id) {
+  return read_file_metadata(Path(fmt::format("/proc/{}/root{}", init_process_id, kReadinessPath)))
+             .mode != 0;
+}
 
 }  // namespace tocsin

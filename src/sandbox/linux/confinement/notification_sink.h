@@ -16,5 +16,7 @@ void redirect_notifications(std::vector<std::string>& environment);
 [[nodiscard]] FileDescriptor bind_notification_sink();
 // Also closes the descriptors in the messages, which ends a BARRIER=1.
 void discard_notifications(int sink);
+// For the sandbox's owner: true once the sink has received READY=1 from the current replica.
+[[nodiscard]] bool has_announced_readiness(int init_process_id);
 
 }  // namespace tocsin

@@ -33,7 +33,9 @@ bool is_at_path(const ReplicaFile& file, const Path& path) {
 std::uint64_t count_writable_bytes(const ReplicaSpec& spec) {
   std::uint64_t total_bytes = spec.settings.limits.max_scratch_bytes;
   for (const auto& [path, file] : spec.files) {
-    if (file.role == FileRole::Seed) total_bytes += file.content.size() + kPageSize;
+    if (file.role == FileRole::Seed)
+      total_bytes +=
+          std::max<std::uint64_t>(file.content.size(), file.sparse_size_bytes) + kPageSize;
   }
   return total_bytes;
 }
@@ -45,23 +47,16 @@ Result<> write_copy(const ReplicaFile& file, const Path& path) {
   return write_file(path, content, mode);
 }
 
-// A runtime directory shows the file as it is now; a replaced one is covered by a copy.
-Result<> add_file_in_runtime_directory(const Path& target, const ReplicaFile& file) {
-  const FileMetadata metadata = read_file_metadata(target);
+// True if the file at `path`, which may be in an overlay, is the spec's open one.
+bool is_current_version(const ReplicaFile& file, const Path& path) {
+  const FileMetadata metadata = read_file_metadata(path);
   FileMetadata expected = read_file_metadata(file.descriptor ? file.descriptor->get() : -1);
   expected.device = metadata.device;  // An overlay has device numbers of its own.
-  if (metadata.inode == 0 || metadata == expected) return {};
-  const Path copy =
-      get_staged_path(fmt::format("/.replaced-{}-{}", metadata.device, metadata.inode));
-  TOCSIN_RETURN_IF_ERROR(write_copy(file, copy));
-  return bind_mount_read_only(copy, target);
+  return file.descriptor && metadata == expected;
 }
 
 Result<> add_file(const ReplicaSpec& spec, const std::string& path, const ReplicaFile& file) {
   const Path target = get_staged_path(path);
-  if (is_within_any_directory(path, spec.runtime_directories)) {
-    return add_file_in_runtime_directory(target, file);
-  }
   TOCSIN_RETURN_IF_ERROR(create_directory_tree(target.parent_path()));
   // The kernel refuses to bind a file that has been deleted, even from another bind mount.
   if (is_at_path(file, path) && write_file(target, "") && bind_mount(path, target)) {
@@ -75,13 +70,16 @@ Result<> add_file(const ReplicaSpec& spec, const std::string& path, const Replic
   return bind_mount_read_only(target, target);
 }
 
-Result<> add_symlink(const std::string& path, const std::string& link_target) {
-  const Path link = get_staged_path(path);
+Result<> create_symlink(const Path& link, const std::string& link_target) {
   TOCSIN_RETURN_IF_ERROR(create_directory_tree(link.parent_path()));
   std::error_code error;
   std::filesystem::create_symlink(link_target, link, error);
-  if (error) return make_error("cannot create symlink={}: {}", path, error.message());
+  if (error) return make_error("cannot create symlink={}: {}", link.string(), error.message());
   return {};
+}
+
+Result<> add_symlink(const std::string& path, const std::string& link_target) {
+  return create_symlink(get_staged_path(path), link_target);
 }
 
 Result<> add_devices() {
@@ -111,22 +109,51 @@ Result<> add_whiteouts(const ReplicaSpec& spec, const std::string& directory, co
   return {};
 }
 
-// Fills the overlay layer that has a mount point for each file of the spec that is hidden
-// or has been deleted.
-Result<> add_mount_points(const ReplicaSpec& spec, const std::string& directory,
-                          const Path& layer) {
+// Fills the overlay layer that has each file and symlink of the spec which is hidden, or has been
+// replaced or deleted. Returns the paths of the other files.
+Result<std::vector<std::string>> add_outdated_entries(const ReplicaSpec& spec,
+                                                      const std::string& directory,
+                                                      const Path& layer) {
   TOCSIN_RETURN_IF_ERROR(create_directory_tree(layer));
+  std::vector<std::string> shared_paths;
   for (const auto& [path, file] : spec.files) {
     if (!is_within_directory(path, directory)) continue;
-    if (!is_hidden_path(spec, path) && read_file_metadata(path).inode != 0) continue;
-    const Path mount_point = layer / Path(path).lexically_relative(directory);
-    TOCSIN_RETURN_IF_ERROR(create_directory_tree(mount_point.parent_path()));
-    TOCSIN_RETURN_IF_ERROR(write_file(mount_point, ""));
+    if (!is_hidden_path(spec, path) && is_current_version(file, path)) {
+      shared_paths.push_back(path);
+      continue;
+    }
+    const Path copy = layer / Path(path).lexically_relative(directory);
+    TOCSIN_RETURN_IF_ERROR(create_directory_tree(copy.parent_path()));
+    TOCSIN_RETURN_IF_ERROR(write_copy(file, copy));
+  }
+  for (const auto& [path, target] : spec.symlinks) {
+    std::error_code error;
+    if (is_within_directory(path, directory) &&
+        (is_hidden_path(spec, path) || std::filesystem::read_symlink(path, error) != target))
+      TOCSIN_RETURN_IF_ERROR(
+          create_symlink(layer / Path(path).lexically_relative(directory), target));
+  }
+  return shared_paths;
+}
+
+// The caller's working directory is `directory`.
+Result<> mount_runtime_directory(const ReplicaSpec& spec, const std::string& directory,
+                                 const Path& layers) {
+  const Path target = get_staged_path(directory);
+  TOCSIN_RETURN_IF_ERROR(create_directory_tree(target));
+  if (spec.has_runtime_overlays) return bind_mount_read_only(".", target);
+  TOCSIN_ASSIGN_OR_RETURN(shared_paths, add_outdated_entries(spec, directory, layers / "files"));
+  TOCSIN_RETURN_IF_ERROR(add_whiteouts(spec, directory, layers / "whiteouts"));
+  TOCSIN_RETURN_IF_ERROR(mount_overlay({layers / "files", layers / "whiteouts", "."}, target));
+  for (const std::string& path : shared_paths) {
+    if (!is_current_version(spec.files.at(path), get_staged_path(path)))
+      return make_error("path={} was replaced during set-up", path);
   }
   return {};
 }
 
-Result<> add_runtime_directories(const ReplicaSpec& spec) {
+// Returns those that it has mounted.
+Result<std::vector<std::string>> add_runtime_directories(const ReplicaSpec& spec) {
   std::vector<std::string> added_directories;
   for (const std::string& directory : spec.runtime_directories) {
     // Its package may have been removed, or its owner may have replaced it by a symlink.
@@ -136,18 +163,10 @@ Result<> add_runtime_directories(const ReplicaSpec& spec) {
       continue;
     }
     added_directories.push_back(directory);
-    const Path target = get_staged_path(directory);
-    TOCSIN_RETURN_IF_ERROR(create_directory_tree(target));
-    if (spec.has_runtime_overlays) {
-      TOCSIN_RETURN_IF_ERROR(bind_mount_read_only(".", target));
-      continue;
-    }
-    const Path layers = get_staged_path(fmt::format("/.layers-{}", added_directories.size()));
-    TOCSIN_RETURN_IF_ERROR(add_mount_points(spec, directory, layers / "files"));
-    TOCSIN_RETURN_IF_ERROR(add_whiteouts(spec, directory, layers / "whiteouts"));
-    TOCSIN_RETURN_IF_ERROR(mount_overlay({layers / "files", layers / "whiteouts", "."}, target));
+    TOCSIN_RETURN_IF_ERROR(mount_runtime_directory(
+        spec, directory, get_staged_path(fmt::format("/.layers-{}", added_directories.size()))));
   }
-  return {};
+  return added_directories;
 }
 
 Result<> add_directories(const ReplicaSpec& spec, RootPurpose purpose) {
@@ -169,16 +188,19 @@ Result<> add_directories(const ReplicaSpec& spec, RootPurpose purpose) {
       TOCSIN_RETURN_IF_ERROR(bind_mount(get_staged_path(directory), get_staged_path(directory)));
     }
   }
-  return add_runtime_directories(spec);
+  return {};
 }
 
-// A listed directory is read-only even inside scratch space, as daemons require of a chroot.
-Result<> protect_listed_directories(const ReplicaSpec& spec) {
-  for (const std::string& path : spec.settings.files) {
-    const auto is_inside = [&](const std::string& scratch) {
-      return is_within_directory(scratch, path);
+// Daemons require a chroot to be read-only. So a listed directory is, even inside scratch space,
+// and so is one with the conventional name of an empty chroot.
+Result<> protect_chroot_directories(const ReplicaSpec& spec) {
+  for (const auto& [path, mode] : spec.directory_modes) {
+    const auto is_inside = [&directory = path](const std::string& scratch) {
+      return scratch != directory && is_within_directory(scratch, directory);
     };
-    if (spec.directory_modes.contains(path) &&
+    const bool is_listed = std::ranges::count(spec.settings.files, path) != 0 &&
+                           !spec.scratch_directories.contains(path);
+    if ((is_listed || path.ends_with("/empty")) &&
         is_within_any_directory(path, spec.scratch_directories) &&
         std::ranges::none_of(spec.scratch_directories, is_inside)) {
       TOCSIN_RETURN_IF_ERROR(bind_mount_read_only(get_staged_path(path), get_staged_path(path)));
@@ -187,7 +209,31 @@ Result<> protect_listed_directories(const ReplicaSpec& spec) {
   return {};
 }
 
+// ScratchSpace creates those that a replica can change.
+Result<> add_read_only_data_files(const ReplicaSpec& spec) {
+  for (const auto& [path, file] : spec.data_files) {
+    if (is_within_any_directory(path, spec.scratch_directories)) continue;
+    TOCSIN_RETURN_IF_ERROR(write_sparse_file(get_staged_path(path), "", file));
+  }
+  return {};
+}
+
 }  // namespace
+
+Result<> write_sparse_file(const Path& path, ByteView content, const DataFile& attributes) {
+  TOCSIN_RETURN_IF_ERROR(create_directory_tree(path.parent_path()));
+  TOCSIN_RETURN_IF_ERROR(write_file(path, content, 0600));
+  // A larger size would exceed RLIMIT_FSIZE.
+  const std::uint64_t size_bytes =
+      std::min<std::uint64_t>(attributes.size_bytes, kMaxCopiedFileBytes);
+  std::error_code error;
+  if (size_bytes > content.size()) std::filesystem::resize_file(path, size_bytes, error);
+  if (!error)
+    std::filesystem::permissions(path, static_cast<std::filesystem::perms>(attributes.mode & 0777),
+                                 error);
+  if (error) return make_error("cannot create path={}: {}", path.string(), error.message());
+  return {};
+}
 
 bool is_within_directory(std::string_view path, std::string_view directory) {
   return path.starts_with(directory) &&
@@ -197,6 +243,21 @@ bool is_within_directory(std::string_view path, std::string_view directory) {
 bool is_hidden_path(const ReplicaSpec& spec, Path path) {
   while (path.has_relative_path() && !spec.hidden_paths.contains(path)) path = path.parent_path();
   return path.has_relative_path();
+}
+
+bool is_shared_path(const ReplicaSpec& spec, const Path& path) {
+  return path == path.lexically_normal() && !is_hidden_path(spec, path) &&
+         is_within_any_directory(path.native(), spec.runtime_directories);
+}
+
+// The target of a dangling symlink can exist on the host.
+bool is_absent_shared_path(const ReplicaSpec& spec, Path path) {
+  if (!is_shared_path(spec, path)) return false;
+  std::error_code error;
+  while (std::filesystem::symlink_status(path, error).type() ==
+         std::filesystem::file_type::not_found)
+    path = path.parent_path();
+  return is_shared_path(spec, std::filesystem::canonical(path, error));
 }
 
 std::vector<std::string> get_scratch_roots(const ReplicaSpec& spec) {
@@ -213,20 +274,24 @@ Result<> enter_replica_root(const ReplicaSpec& spec, RootPurpose purpose) {
   TOCSIN_RETURN_IF_ERROR(add_devices());
   if (purpose == RootPurpose::PoolOwner) SystemFiles::mount_directories(kStagingDirectory);
   TOCSIN_RETURN_IF_ERROR(add_directories(spec, purpose));
+  TOCSIN_ASSIGN_OR_RETURN(overlays, add_runtime_directories(spec));
   for (const auto& [path, file] : spec.files) {
-    if (file.role != FileRole::Seed) TOCSIN_RETURN_IF_ERROR(add_file(spec, path, file));
+    if (file.role != FileRole::Seed && !is_within_any_directory(path, overlays))
+      TOCSIN_RETURN_IF_ERROR(add_file(spec, path, file));
   }
+  if (purpose == RootPurpose::Replica) TOCSIN_RETURN_IF_ERROR(add_read_only_data_files(spec));
   // Symlinks come last, so that nothing is written through one into the host's tree.
   for (const auto& [path, link_target] : spec.symlinks) {
-    if (is_within_any_directory(path, spec.runtime_directories)) continue;
+    if (is_within_any_directory(path, overlays)) continue;
     TOCSIN_RETURN_IF_ERROR(add_symlink(path, link_target));
   }
-  if (purpose == RootPurpose::Replica) TOCSIN_RETURN_IF_ERROR(protect_listed_directories(spec));
+  if (purpose == RootPurpose::Replica) TOCSIN_RETURN_IF_ERROR(protect_chroot_directories(spec));
   TOCSIN_RETURN_IF_ERROR(
       mount_proc(get_staged_path("/proc"), /*is_read_only=*/true,
                  purpose == RootPurpose::Replica ? "subset=pid,hidepid=ptraceable" : ""));
-  TOCSIN_RETURN_IF_ERROR(limit_tmpfs(kStagingDirectory, count_writable_bytes(spec),
-                                     kMaxScratchInodeCount + 2 * spec.files.size()));
+  TOCSIN_RETURN_IF_ERROR(
+      limit_tmpfs(kStagingDirectory, count_writable_bytes(spec),
+                  kMaxScratchInodeCount + 2 * spec.files.size() + spec.data_files.size()));
   TOCSIN_RETURN_IF_ERROR(make_mount_read_only(kStagingDirectory));
   return cover_root(kStagingDirectory);
 }

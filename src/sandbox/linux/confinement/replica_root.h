@@ -19,8 +19,17 @@ template <typename Container>
 // True if the canonical `path` is in spec.hidden_paths or lies below one of them.
 [[nodiscard]] bool is_hidden_path(const ReplicaSpec& spec, Path path);
 
+// True if replicas see the host's own entry at `path`, which must be normalised.
+[[nodiscard]] bool is_shared_path(const ReplicaSpec& spec, const Path& path);
+// For a path that a replica lacks: true if the host lacks it too. The caller is a pool's owner.
+[[nodiscard]] bool is_absent_shared_path(const ReplicaSpec& spec, Path path);
+
 // Returns the scratch directories that do not lie inside another one.
 [[nodiscard]] std::vector<std::string> get_scratch_roots(const ReplicaSpec& spec);
+
+// Creates a file and its directory. Zeros, which take no space, extend `content` to its size.
+[[nodiscard]] Result<> write_sparse_file(const Path& path, ByteView content,
+                                         const DataFile& attributes);
 
 enum class RootPurpose : std::uint8_t {
   Replica,    // With scratch space, and a /proc that shows only the replica's own processes.

@@ -23,6 +23,7 @@ namespace tocsin {
 namespace {
 
 constexpr std::size_t kQuotedOutputBytes = 600;
+constexpr std::size_t kQuotedPathCount = 8;
 
 // The replay enforces the exact limits; these hold even while its process is stopped. The init
 // process cannot hold them, because its CPU time accumulates and it has a copy of the pool's
@@ -43,6 +44,15 @@ bool wait_unless_interrupted(int descriptor, int interrupt_descriptor) {
   while (entries[0].revents == 0 && entries[1].revents == 0)
     poll_descriptors(entries, Duration::max());
   return entries[0].revents != 0;
+}
+
+// A server may listen before it is ready, as etcd does until it has elected itself. An attached
+// service keeps NOTIFY_SOCKET in its spec only if a trial start has sent READY=1.
+bool awaits_notification(const ReplicaSpec& spec, int init_process_id, TimePoint listen_time) {
+  constexpr Duration kReadinessTimeout = std::chrono::seconds(5);
+  return has_literal_command(spec) && has_notification_variable(spec.environment) &&
+         get_current_time() < listen_time + kReadinessTimeout &&
+         !has_announced_readiness(init_process_id);
 }
 
 Error describe_setup_failure(const Error& reason) {
@@ -98,11 +108,21 @@ Result<std::unique_ptr<Sandbox>> Sandbox::create(SandboxContext& context, Creati
 Sandbox::Sandbox(SandboxContext& context, int init_process_id, FileDescriptor channel)
     : context_(context), tasks_(init_process_id), channel_(std::move(channel)) {}
 
-Result<> Sandbox::start_replica() {
+Result<> Sandbox::start_replica(bool fails_substitutes) {
   replica_ = {get_current_time()};
   replica_.port.emplace(context_.spec.protocol, Endpoint{"127.0.0.1", context_.spec.port},
                         context_.spec.settings.extra_listeners);
   if (context_.has_start_failed) replica_.failure_log.emplace(context_.spec.absent_paths);
+  replica_.fails_substitutes = fails_substitutes;
+  using Stubbing = StubRouter::StartStubbing;
+  const Stubbing usual_stubbing = context_.stubs_unix_sockets ? Stubbing::All : Stubbing::Network;
+  replica_.stubs =
+      std::make_unique<StubRouter>(context_.spec, replica_.descriptors,
+                                   fails_substitutes ? Stubbing::SystemServers : usual_stubbing);
+  if (context_.audits_start && !fails_substitutes)
+    replica_.start_observer =
+        std::make_unique<GapObserver>(context_.spec, GapObserver::Subject::Start);
+  if (!context_.spec.emulated_owners.empty()) replica_.owners.emplace(context_.spec);
   state_ = State::Starting;
   // An orphan's SIGCHLD may have stopped the init process while the sandbox was vacant.
   std::ignore = tasks_.poll_event(++context_.event_generation);
@@ -193,24 +213,28 @@ bool Sandbox::has_private_socket() {
 }
 
 Result<> Sandbox::advance_startup() {
-  while (const auto event = tasks_.poll_event(context_.event_generation))
+  while (const auto event = tasks_.poll_event(context_.event_generation)) {
     handle_startup_event(*event);
+    if (!replica_.descriptors.client.is_valid()) TOCSIN_RETURN_IF_ERROR(check_startup());
+  }
   TOCSIN_RETURN_IF_ERROR(check_startup());
   if (state_ == State::Freezing) {
     if (replica_.frozen_ids.size() != tasks_.get_tasks().size()) return {};
-    state_ = State::Warm;
-    context_.has_start_failed = false;
+    TOCSIN_RETURN_IF_ERROR(finish_start());
     // The connection waits in the listen queue, so the service's timeouts do not start yet.
     return connect_to_ipv4(replica_.descriptors.client.get(), get_server_endpoint());
   }
   const bool may_be_ready =
       replica_.listen_time &&
-      get_current_time() >= *replica_.listen_time + context_.spec.settings.startup_delay;
-  auto waits = may_be_ready ? scan_tasks() : std::nullopt;
+      get_current_time() >= *replica_.listen_time + context_.spec.settings.startup_delay &&
+      !awaits_notification(context_.spec, tasks_.get_init_process_id(), *replica_.listen_time);
+  auto waits = may_be_ready || replica_.stubs->has_open_streams() ? scan_tasks() : std::nullopt;
+  if (waits && (replica_.stubs->end_silent_connections() || !may_be_ready)) return {};
   // Without a timer, no later listener can open.
   if (waits && (waits->empty() || has_private_socket())) {
     replica_.waits = std::move(*waits);
-    replica_.timers = TimerDescriptorScanner().scan_timers(tasks_.get_process_ids()).waits;
+    if (replica_.has_timer_descriptor)
+      replica_.timers = TimerDescriptorScanner().scan_timers(tasks_.get_process_ids()).waits;
     state_ = State::Freezing;
     for (const auto& [task_id, task] : tasks_.get_tasks()) {
       interrupt_task(task_id);
@@ -224,11 +248,22 @@ Result<> Sandbox::advance_startup() {
   return {};
 }
 
+Result<> Sandbox::finish_start() {
+  ReplayAudit audit =
+      replica_.start_observer ? replica_.start_observer->take_audit() : ReplayAudit();
+  TOCSIN_RETURN_IF_ERROR(replica_.stubs->finish_start(audit));
+  if (replica_.start_observer && std::exchange(context_.audits_start, false))
+    context_.start_audit = std::move(audit);
+  state_ = State::Warm;
+  context_.has_start_failed = false;
+  return {};
+}
+
 Duration Sandbox::get_advance_timeout() const {
   if (state_ != State::Starting && state_ != State::Freezing) return Duration::max();
   const TimePoint current_time = get_current_time();
-  if (state_ == State::Starting && replica_.listen_time) {
-    return get_scan_interval(current_time - *replica_.listen_time);
+  if (state_ == State::Starting && (replica_.listen_time || replica_.stubs->has_open_streams())) {
+    return get_scan_interval(current_time - replica_.listen_time.value_or(replica_.start_time));
   }
   return replica_.start_time + context_.spec.settings.limits.startup_timeout - current_time;
 }
@@ -237,8 +272,7 @@ std::optional<std::vector<TimedWait>> Sandbox::scan_tasks(int excluded_task_id) 
   std::vector<int> task_ids = tasks_.get_task_ids();
   std::erase(task_ids, excluded_task_id);
   std::vector<int> process_ids = tasks_.get_process_ids();
-  if (!context_.spec.settings.backend_stubs.empty() ||
-      has_notification_variable(context_.spec.environment)) {
+  if (replica_.stubs->has_stubs() || has_notification_variable(context_.spec.environment)) {
     task_ids.push_back(tasks_.get_init_process_id());
     process_ids.push_back(tasks_.get_init_process_id());
   }
@@ -257,16 +291,23 @@ void Sandbox::handle_startup_event(const TaskEvent& event) {
     replica_.frozen_ids.insert(event.task_id);
     return;
   }
+  if (replica_.start_observer) std::ignore = replica_.start_observer->handle_event(event);
   if (event.kind == TaskEventKind::Seccomp) observe_startup_syscall(event.task_id);
   if (event.kind == TaskEventKind::Exec) {
     limit_process(event.task_id, context_.spec.settings.limits);
     pad_initial_stack(event.task_id);
   }
+  if (event.kind == TaskEventKind::Syscall && replica_.fails_substitutes)
+    hide_data_file(context_.spec, event.task_id);
+  if (event.kind == TaskEventKind::Syscall && replica_.owners)
+    replica_.owners->observe_syscall_stop(event.task_id);
   if (event.kind == TaskEventKind::Syscall && replica_.failure_log)
     replica_.failure_log->observe_syscall_stop(event.task_id);
   if (event.kind == TaskEventKind::Syscall && context_.on_startup_syscall)
     context_.on_startup_syscall(event.task_id);
-  const bool observes_syscalls = replica_.failure_log || context_.on_startup_syscall;
+  const bool observes_syscalls = replica_.failure_log || replica_.start_observer ||
+                                 replica_.owners || replica_.fails_substitutes ||
+                                 context_.on_startup_syscall;
   resume_replica_task(event, observes_syscalls && state_ == State::Starting
                                  ? ResumeMode::StopAtSyscall
                                  : ResumeMode::Continue);
@@ -276,6 +317,9 @@ void Sandbox::handle_startup_event(const TaskEvent& event) {
 void Sandbox::observe_syscall(int task_id, const Registers& registers) {
   replica_.has_signal_descriptor |=
       registers.orig_rax == SYS_signalfd || registers.orig_rax == SYS_signalfd4;
+  replica_.has_timer_descriptor |= registers.orig_rax == SYS_timerfd_create;
+  replica_.has_memory_file |= registers.orig_rax == SYS_memfd_create;
+  replica_.stubs->observe_syscall(task_id, tasks_.get_tasks().at(task_id).process_id, registers);
   observe_queue_syscall(task_id, registers);
   emulate_file_syscall(task_id, registers);
   replica_.stack_limits.emulate_syscall(task_id, registers);
@@ -310,7 +354,8 @@ void Sandbox::observe_queue_syscall(int task_id, const Registers& registers) {
   if (queue.is_valid() && entry.revents == 0) skip_syscall(task_id, registers, 0);
 }
 
-bool Sandbox::unblock_queue_senders() {
+bool Sandbox::unblock_tasks() {
+  if (replica_.stubs->end_silent_connections()) return true;
   if (!has_posix_queue_) return false;
   bool has_unblocked_sender = false;
   for (const auto& [task_id, task] : tasks_.get_tasks()) {
@@ -355,7 +400,10 @@ Result<> Sandbox::check_startup() {
 }
 
 Error Sandbox::describe_startup_failure(const std::string& reason) const {
-  context_.has_start_failed = true;
+  if (!replica_.fails_substitutes) {
+    context_.has_start_failed = true;
+    context_.stubs_unix_sockets = replica_.stubs->has_refused_unix_socket();
+  }
   std::string message = fmt::format("the replica of program={} {}", context_.spec.program, reason);
   const std::uint64_t output_bytes =
       read_file_metadata(replica_.descriptors.output.get()).size_bytes;
@@ -367,8 +415,10 @@ Error Sandbox::describe_startup_failure(const std::string& reason) const {
   }
   if (replica_.failure_log) message += replica_.failure_log->describe_failures();
   if (!context_.spec.unlisted_files.empty()) {
+    std::vector paths(context_.spec.unlisted_files.begin(), context_.spec.unlisted_files.end());
+    paths.resize(std::min(paths.size(), kQuotedPathCount));
     message += fmt::format("; the live service reads files that replica.files does not list: {}",
-                           fmt::join(context_.spec.unlisted_files, ", "));
+                           fmt::join(paths, ", "));
   }
   return {message};
 }

@@ -8,11 +8,14 @@
 #include "sandbox/linux/binary/stack_unwinder.h"
 #include "sandbox/linux/checkpoint/checkpoint.h"
 #include "sandbox/linux/confinement/failure_log.h"
+#include "sandbox/linux/confinement/owner_emulation.h"
 #include "sandbox/linux/confinement/padded_stack.h"
 #include "sandbox/linux/confinement/queue_backlog.h"
 #include "sandbox/linux/confinement/sandbox_init.h"
+#include "sandbox/linux/confinement/stub_router.h"
 #include "sandbox/linux/confinement/system_files.h"
 #include "sandbox/linux/replay/blocked_tasks.h"
+#include "sandbox/linux/replay/gap_observer.h"
 #include "sandbox/linux/replay/replica.h"
 #include "sandbox/linux/replay/task_table.h"
 #include "sandbox/linux/spec/private_port.h"
@@ -30,7 +33,10 @@ struct SandboxContext {
 
   std::uint64_t event_generation = 0;  // Changes whenever there may be a new task event.
   bool has_restored_replica = false;
-  bool has_start_failed = false;  // The next start then records why.
+  bool has_start_failed = false;    // The next start then records why.
+  bool stubs_unix_sockets = false;  // See StubRouter.
+  bool audits_start = false;        // Until a replica has started, and has set start_audit.
+  ReplayAudit start_audit{};
   CheckpointFilters checkpoint_filters{};
   // The checkpoints in a row that could not be made, or were never restored.
   std::size_t checkpoint_failure_count = 0;
@@ -73,8 +79,9 @@ class Sandbox {
   Sandbox& operator=(const Sandbox&) = delete;
   ~Sandbox() { tasks_.kill_sandbox(); }
 
-  // Vacant to Starting.
-  [[nodiscard]] Result<> start_replica();
+  // Vacant to Starting. With fails_substitutes, the start finds its data files absent and its back
+  // ends down, except the host's system servers.
+  [[nodiscard]] Result<> start_replica(bool fails_substitutes = false);
   // Moves from Used to Restored, from Used through Stopping to Vacant, or from Starting through
   // Freezing to Warm. Only restoring blocks. After an error the sandbox must be destroyed.
   [[nodiscard]] Result<> advance_state();
@@ -90,6 +97,7 @@ class Sandbox {
 
   [[nodiscard]] State get_state() const { return state_; }
   [[nodiscard]] bool is_logging_failures() const { return replica_.failure_log.has_value(); }
+  [[nodiscard]] const TaskEvent& get_last_termination() const { return replica_.last_termination; }
   [[nodiscard]] bool is_reused() const { return is_reused_; }
 
   // For the replay of a replica that is InUse.
@@ -103,31 +111,41 @@ class Sandbox {
   [[nodiscard]] const Endpoint& get_server_endpoint() const {
     return replica_.port->get_endpoint();
   }
-  [[nodiscard]] const PrivatePort& get_private_port() const { return *replica_.port; }
+  [[nodiscard]] PrivatePort& get_private_port() { return *replica_.port; }
   [[nodiscard]] const std::vector<TimedWait>& get_initial_waits() const { return replica_.waits; }
   // The timerfds that were armed before any input.
   [[nodiscard]] const std::vector<TimedWait>& get_initial_timers() const { return replica_.timers; }
   [[nodiscard]] std::set<int> take_frozen_tasks() { return std::exchange(replica_.frozen_ids, {}); }
   [[nodiscard]] bool has_signal_descriptor() const { return replica_.has_signal_descriptor; }
+  [[nodiscard]] bool has_memory_file() const { return replica_.has_memory_file; }
+  [[nodiscard]] bool has_timer_descriptor() const { return replica_.has_timer_descriptor; }
+  [[nodiscard]] StubRouter& get_stubs() { return *replica_.stubs; }
   // Scans the service, its back-end stubs and its notification sink.
   [[nodiscard]] std::optional<std::vector<TimedWait>> scan_tasks(int excluded_task_id = 0);
   // Call at each Seccomp stop; see syscall_emulation.h.
   void observe_syscall(int task_id, const Registers& registers);
-  // Call once the service is idle. Stands in for the external reader of each POSIX queue that
-  // blocks a sender and from which no task receives. Returns whether a sender continues.
-  [[nodiscard]] bool unblock_queue_senders();
+  // Call once the service is idle. Ends the connections to silent stubs, and stands in for the
+  // external reader of each POSIX queue that blocks a sender and from which no task receives.
+  // Returns whether a task continues.
+  [[nodiscard]] bool unblock_tasks();
 
  private:
   struct CurrentReplica {
     TimePoint start_time;
     ReplayDescriptors descriptors;
     std::optional<PrivatePort> port;
+    std::unique_ptr<StubRouter> stubs;
+    std::unique_ptr<GapObserver> start_observer;
     std::optional<TimePoint> listen_time;
     TaskEvent last_termination;
     std::optional<FailureLog> failure_log;  // Set while every syscall of the start is observed.
+    std::optional<OwnerEmulation> owners;
     std::vector<TimedWait> waits;
     std::set<int> frozen_ids;
     bool has_signal_descriptor = false;
+    bool fails_substitutes = false;
+    bool has_memory_file = false;
+    bool has_timer_descriptor = false;
     bool reads_posix_queue = false;
     std::set<std::uint64_t> received_queue_inodes;  // The queues given to mq_timedreceive.
     QueueBacklog queue_backlog;
@@ -141,6 +159,7 @@ class Sandbox {
   [[nodiscard]] Result<> advance_teardown();
   [[nodiscard]] bool has_private_socket();
   [[nodiscard]] Result<> advance_startup();
+  [[nodiscard]] Result<> finish_start();
   void handle_startup_event(const TaskEvent& event);
   void observe_startup_syscall(int task_id);
   void observe_queue_syscall(int task_id, const Registers& registers);

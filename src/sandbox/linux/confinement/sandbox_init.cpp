@@ -15,6 +15,7 @@
 #include "platform/local_socket.h"
 #include "sandbox/linux/confinement/notification_sink.h"
 #include "sandbox/linux/confinement/scratch_space.h"
+#include "sandbox/linux/confinement/socket_activation.h"
 #include "sandbox/linux/confinement/stub_server.h"
 #include "sandbox/replay_conditions.h"
 
@@ -26,6 +27,7 @@ constexpr std::size_t kDescriptorCount = 4;
 constexpr ByteView kTcpSocketRequest = "t";
 constexpr ByteView kUdpSocketRequest = "u";
 constexpr ByteView kStubRecordingRequest = "r";
+constexpr ByteView kSilentStubRequest = "s";
 constexpr std::size_t kMaxTextBytes = std::size_t{64} << 10;
 
 // All replicas get these variables, so that traced and native replays run the same instructions.
@@ -143,6 +145,11 @@ Result<> serve_requests(const ReplicaSpec& spec, const SeccompProgram& policy, i
       stubs.serve_until_readable(channel);
       continue;
     }
+    if (request == kSilentStubRequest) {
+      TOCSIN_RETURN_IF_ERROR(send_all(channel, stubs.end_silent_connections() ? "+1" : "+0"));
+      stubs.serve_until_readable(channel);
+      continue;
+    }
     if (request == kTcpSocketRequest || request == kUdpSocketRequest) {
       const Protocol protocol = request == kTcpSocketRequest ? Protocol::Tcp : Protocol::Udp;
       TOCSIN_RETURN_IF_ERROR(send_client_sockets(channel, protocol, client_sockets));
@@ -163,7 +170,7 @@ Result<> serve_requests(const ReplicaSpec& spec, const SeccompProgram& policy, i
                                 : FileDescriptor());
     TOCSIN_RETURN_IF_ERROR(send_descriptor_numbers(
         channel, {client.get(), diagnostics.get(), probe.get(), output.get()}));
-    TOCSIN_RETURN_IF_ERROR(spawn_program(invocation));
+    TOCSIN_RETURN_IF_ERROR(spawn_activated_program(invocation, spec.activated_sockets));
     stubs.serve_until_readable(channel);
   }
 }
@@ -231,6 +238,14 @@ Result<Bytes> exchange_stub_recording(const ReplayDescriptors& descriptors, bool
   wait_for_init(channel, descriptors.init_process_id);
   TOCSIN_RETURN_IF_ERROR(receive_init_status(channel));
   return receive_text(channel);
+}
+
+Result<bool> request_end_of_silent_stubs(const ReplayDescriptors& descriptors) {
+  const int channel = descriptors.init_channel;
+  TOCSIN_RETURN_IF_ERROR(send_all(channel, kSilentStubRequest));
+  wait_for_init(channel, descriptors.init_process_id);
+  TOCSIN_RETURN_IF_ERROR(receive_init_status(channel));
+  return receive_exactly(channel, 1).map([](const Bytes& result) { return result == "1"; });
 }
 
 }  // namespace tocsin

@@ -40,5 +40,7 @@ struct ReplayDescriptors {
 // Blocks for the result of StubServer::restart_recording, while a replica runs.
 [[nodiscard]] Result<Bytes> exchange_stub_recording(const ReplayDescriptors& descriptors,
                                                     bool is_failing);
+// Likewise for StubServer::end_silent_connections.
+[[nodiscard]] Result<bool> request_end_of_silent_stubs(const ReplayDescriptors& descriptors);
 
 }  // namespace tocsin

@@ -54,10 +54,12 @@ Result<> ScratchSpace::restore_content() const {
   }
   for (const auto& [path, file] : spec_.files) {
     if (file.role != FileRole::Seed) continue;
-    std::error_code ignored_error;  // write_file reports the missing directory.
-    filesystem::create_directories(Path(path).parent_path(), ignored_error);
-    TOCSIN_RETURN_IF_ERROR(write_file(
-        path, file.content, (file.is_executable ? 0755 : 0644) & (file.is_private ? 0700 : 0777)));
+    const unsigned mode = (file.is_executable ? 0755 : 0644) & (file.is_private ? 0700 : 0777);
+    TOCSIN_RETURN_IF_ERROR(write_sparse_file(path, file.content, {mode, file.sparse_size_bytes}));
+  }
+  for (const auto& [path, file] : spec_.data_files) {
+    if (directories_.contains(Path(path).parent_path()))
+      TOCSIN_RETURN_IF_ERROR(write_sparse_file(path, "", file));
   }
   return {};
 }

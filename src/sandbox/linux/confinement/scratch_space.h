@@ -17,8 +17,9 @@ class ScratchSpace {
   // Records the initial state. The caller is inside the replica root, and `spec` outlives this.
   explicit ScratchSpace(const ReplicaSpec& spec);
 
-  // Deletes what replicas created and writes the seed data. No replica process may exist. Fails if
-  // a replica removed, moved or changed an initial directory; the sandbox must then be discarded.
+  // Deletes what replicas created and writes the seed data and data files. No replica process may
+  // exist. Fails if a replica removed, moved or changed an initial directory; the sandbox must then
+  // be discarded.
   [[nodiscard]] Result<> restore_content() const;
 
  private:

@@ -4,6 +4,7 @@
 #include <linux/securebits.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
+#include <unistd.h>
 
 #include <algorithm>
 
@@ -181,11 +182,21 @@ void emulate_credential_syscall(int task_id, const Registers& registers,
     credentials.is_setgid_effective = false;
 }
 
+bool is_memory_file(int task_id, int descriptor) {
+  return read_task_link(task_id, fmt::format("fd/{}", descriptor)).starts_with("/memfd:");
+}
+
 void emulate_file_syscall(int task_id, Registers registers) {
   const std::uint64_t number = registers.orig_rax;
   const Path file = fmt::format("/proc/{}/fd/{}", task_id, static_cast<int>(registers.rdi));
   if (number == SYS_flock || number == SYS_fcntl) {
     if (!is_on_writable_mount(file)) skip_syscall(task_id, registers, 0);
+  } else if (number == SYS_ftruncate) {
+    if (!is_memory_file(task_id, static_cast<int>(registers.rdi))) return;
+    const FileDescriptor copy = duplicate_task_descriptor(
+        task_id, read_status_number(task_id, "Tgid"), static_cast<int>(registers.rdi));
+    if (ftruncate(copy.get(), static_cast<off_t>(registers.rsi)) == 0)
+      skip_syscall(task_id, registers, 0);
   } else if (number == SYS_fallocate) {
     const std::uint64_t size_bytes = registers.rdx + registers.r10;
     if (size_bytes <= read_file_metadata(file).size_bytes)

@@ -29,11 +29,15 @@ struct EmulatedCredentials {
   void reset_capabilities_for_exec();
 };
 
+// Whether the descriptor is a result of memfd_create.
+[[nodiscard]] bool is_memory_file(int task_id, int descriptor);
+
 // Both handle a Seccomp stop, and ignore other syscalls than their own.
 void emulate_credential_syscall(int task_id, const Registers& registers,
                                 EmulatedCredentials& credentials);
 // - A lock on a read-only file succeeds without locking: the live service may use the same inode.
 // - fallocate only extends the file, so that preallocated logs use no scratch space.
+// - A memory file can exceed the limit on a file's size, because only its pages count as memory.
 // - An inotify descriptor never becomes readable: it could observe the host's use of shared files.
 void emulate_file_syscall(int task_id, Registers registers);
 

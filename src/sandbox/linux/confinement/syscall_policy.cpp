@@ -16,6 +16,8 @@
 #include <array>
 #include <csignal>
 
+#include "sandbox/linux/confinement/syscall_effects.h"
+
 namespace tocsin {
 namespace {
 
@@ -32,11 +34,16 @@ constexpr std::initializer_list<int> kCredentialQuerySyscalls = {
     SYS_getuid,    SYS_geteuid,   SYS_getgid,  SYS_getegid, SYS_getresuid,
     SYS_getresgid, SYS_getgroups, SYS_getpgrp, SYS_getpgid, SYS_getsid};
 
+// They only tune the scheduling or placement of the service, or flush the host's file systems.
+constexpr std::initializer_list<int> kTuningSyscalls = {
+    SYS_sched_setscheduler, SYS_sched_setparam, SYS_sched_setattr, SYS_ioprio_set,
+    SYS_set_mempolicy,      SYS_mbind,          SYS_sync,          SYS_syncfs};
+
 // The replay observes these, and readiness follows from bind and listen.
 constexpr std::initializer_list<int> kObservedSyscalls = {
-    SYS_execve,        SYS_execveat,  SYS_bind,         SYS_listen,
-    SYS_signalfd,      SYS_signalfd4, SYS_shmget,       SYS_inotify_init,
-    SYS_inotify_init1, SYS_mq_open,   SYS_mq_timedsend, SYS_mq_timedreceive};
+    SYS_execve,       SYS_execveat,        SYS_bind,         SYS_listen,        SYS_signalfd,
+    SYS_signalfd4,    SYS_shmget,          SYS_inotify_init, SYS_inotify_init1, SYS_mq_open,
+    SYS_mq_timedsend, SYS_mq_timedreceive, SYS_connect};
 
 // Each syscall that sends or arranges a signal, and the index of its signal argument.
 constexpr auto kSignalSyscalls = std::to_array<std::pair<int, unsigned>>(
@@ -56,9 +63,10 @@ void allow_files(SeccompPolicy& policy) {
   }
   // F_SETLEASE, which delays other processes' open, stays unlisted.
   for (const std::uint64_t command :
-       {F_DUPFD,     F_DUPFD_CLOEXEC, F_GETFD,     F_SETFD,     F_GETFL,      F_SETFL,     F_GETLK,
-        F_SETLK,     F_SETLKW,        F_OFD_GETLK, F_OFD_SETLK, F_OFD_SETLKW, F_GETOWN,    F_SETOWN,
-        F_GETOWN_EX, F_SETOWN_EX,     F_GETSIG,    F_SETSIG,    F_GETPIPE_SZ, F_SETPIPE_SZ}) {
+       {F_DUPFD,      F_DUPFD_CLOEXEC, F_GETFD,     F_SETFD,     F_GETFL,     F_SETFL,
+        F_GETLK,      F_SETLK,         F_SETLKW,    F_OFD_GETLK, F_OFD_SETLK, F_OFD_SETLKW,
+        F_GETOWN,     F_SETOWN,        F_GETOWN_EX, F_SETOWN_EX, F_GETSIG,    F_SETSIG,
+        F_GETPIPE_SZ, F_SETPIPE_SZ,    F_ADD_SEALS, F_GET_SEALS}) {
     policy.add_rule(kAllowSyscall, SYS_fcntl, {{1, Condition::Equal, command}});
   }
   policy.add_rules(kAllowSyscall, {SYS_stat, SYS_fstat, SYS_lstat, SYS_newfstatat, SYS_statx,
@@ -89,6 +97,11 @@ void allow_memory(SeccompPolicy& policy) {
   policy.add_rules(kAllowSyscall,
                    {SYS_shmat, SYS_shmdt, SYS_shmctl, SYS_semget, SYS_semop, SYS_semtimedop,
                     SYS_semctl, SYS_msgget, SYS_msgsnd, SYS_msgrcv, SYS_msgctl});
+  policy.add_rules(kAllowSyscall, {SYS_mlock2, SYS_get_mempolicy});
+  // As on a processor without protection keys, whose register a checkpoint would have to restore.
+  policy.add_rule(SyscallAction::return_error(EINVAL), SYS_pkey_alloc);
+  // Huge pages come from a pool of the host.
+  policy.add_rule(kAllowSyscall, SYS_memfd_create, {{1, Condition::AllBitsClear, MFD_HUGETLB}});
   policy.add_rules(kAllowSyscall, {SYS_mq_unlink, SYS_mq_notify, SYS_mq_getsetattr});
 }
 
@@ -101,6 +114,8 @@ void allow_waiting(SeccompPolicy& policy) {
                    {SYS_nanosleep, SYS_clock_nanosleep, SYS_clock_gettime, SYS_clock_getres,
                     SYS_gettimeofday, SYS_time, SYS_times, SYS_alarm, SYS_getitimer, SYS_setitimer,
                     SYS_pause, SYS_restart_syscall});
+  // Without CAP_SYS_TIME in the host's user namespace, these only read.
+  policy.add_rules(kAllowSyscall, {SYS_adjtimex, SYS_clock_adjtime});
   policy.add_rules(kAllowSyscall, {SYS_timer_create, SYS_timer_settime, SYS_timer_gettime,
                                    SYS_timer_getoverrun, SYS_timer_delete, SYS_timerfd_create,
                                    SYS_timerfd_settime, SYS_timerfd_gettime});
@@ -118,9 +133,9 @@ void allow_sockets(SeccompPolicy& policy) {
                   {{0, Condition::Equal, AF_NETLINK}, {2, Condition::Equal, NETLINK_AUDIT}});
   policy.add_rule(kAllowSyscall, SYS_socketpair, {{0, Condition::Equal, AF_UNIX}});
   policy.add_rules(kAllowSyscall,
-                   {SYS_accept, SYS_accept4, SYS_connect, SYS_shutdown, SYS_getsockname,
-                    SYS_getpeername, SYS_getsockopt, SYS_setsockopt, SYS_sendto, SYS_recvfrom,
-                    SYS_sendmsg, SYS_recvmsg, SYS_sendmmsg, SYS_recvmmsg});
+                   {SYS_accept, SYS_accept4, SYS_shutdown, SYS_getsockname, SYS_getpeername,
+                    SYS_getsockopt, SYS_setsockopt, SYS_sendto, SYS_recvfrom, SYS_sendmsg,
+                    SYS_recvmsg, SYS_sendmmsg, SYS_recvmmsg});
 }
 
 void allow_processes(SeccompPolicy& policy) {
@@ -146,15 +161,22 @@ void allow_processes(SeccompPolicy& policy) {
                    {SYS_sched_yield, SYS_sched_getaffinity, SYS_sched_setaffinity,
                     SYS_sched_getparam, SYS_sched_getscheduler, SYS_sched_get_priority_min,
                     SYS_sched_get_priority_max, SYS_getpriority, SYS_setpriority, SYS_getcpu});
+  policy.add_rules(kAllowSyscall, {SYS_sched_getattr, SYS_sched_rr_get_interval, SYS_ioprio_get,
+                                   SYS_pidfd_open, SYS_get_robust_list});
+  // A thread takes a working directory or a descriptor table of its own, as in Samba.
+  for (const std::uint64_t flag : {CLONE_FS, CLONE_FILES})
+    policy.add_rule(kAllowSyscall, SYS_unshare, {{0, Condition::Equal, flag}});
   policy.add_rules(kAllowSyscall, {SYS_getrlimit, SYS_setrlimit, SYS_getrusage, SYS_sysinfo,
                                    SYS_uname, SYS_getrandom});
 }
 
 void trace_observed_syscalls(SeccompPolicy& policy) {
   policy.add_rules(kTraceSyscall, kObservedSyscalls);
+  trace_write_calls(policy);
+  policy.add_rules(kTraceSyscall, {SYS_memfd_create, SYS_timerfd_create});
   // See emulate_file_syscall.
   policy.add_rule(kTraceSyscall, SYS_fallocate, {{1, Condition::MaskedEqual, 0}});
-  policy.add_rule(kTraceSyscall, SYS_flock);
+  policy.add_rules(kTraceSyscall, {SYS_flock, SYS_ftruncate});
   for (const std::uint64_t command : {F_SETLK, F_SETLKW, F_OFD_SETLK, F_OFD_SETLKW}) {
     policy.add_rule(kTraceSyscall, SYS_fcntl, {{1, Condition::MaskedEqual, command}});
   }
@@ -182,6 +204,7 @@ void trace_observed_syscalls(SeccompPolicy& policy) {
 void skip_process_changes(SeccompPolicy& policy) {
   constexpr SyscallAction kReturnSuccess = SyscallAction::return_error(0);
   policy.add_rules(kReturnSuccess, kIdentitySyscalls);
+  policy.add_rules(kReturnSuccess, kTuningSyscalls);
   // A process that is not dumpable hides its entries in /proc.
   policy.add_rule(kReturnSuccess, SYS_prctl, {{0, Condition::MaskedEqual, PR_SET_DUMPABLE}});
   // The service's own filter could kill it at an injected call. A null program probes for support.
@@ -215,6 +238,7 @@ SeccompPolicy make_common_policy() {
   allow_sockets(policy);
   allow_processes(policy);
   policy.add_rules(kAllowSyscall, kIdentitySyscalls);
+  policy.add_rules(kAllowSyscall, kTuningSyscalls);
   policy.add_rules(kAllowSyscall, kCredentialChangeSyscalls);
   policy.add_rules(kAllowSyscall, kCredentialQuerySyscalls);
   policy.add_rules(kAllowSyscall, kObservedSyscalls);
@@ -227,6 +251,12 @@ bool is_signal_syscall(std::uint64_t number, std::uint64_t first_argument) {
   if (number == SYS_prctl) return static_cast<int>(first_argument) == PR_SET_PDEATHSIG;
   return std::ranges::any_of(
       kSignalSyscalls, [&](const auto& entry) { return std::cmp_equal(entry.first, number); });
+}
+
+bool is_refused_syscall(std::uint64_t number, int error_number) {
+  // Every caller of clone3 falls back to clone.
+  return (error_number == ENOSYS && number != SYS_clone3) ||
+         (error_number == EPERM && number == SYS_clone);
 }
 
 Result<SeccompProgram> compile_replica_policy(bool starts_as_root) {
@@ -260,14 +290,14 @@ Result<SeccompProgram> compile_pool_owner_policy() {
   // Completing a sandbox whose root is built.
   policy.add_rule(kAllowSyscall, SYS_unshare,
                   {{0, Condition::Equal, CLONE_NEWUSER | CLONE_NEWNET | CLONE_NEWIPC}});
-  policy.add_rules(kAllowSyscall, {SYS_personality, SYS_memfd_create});
+  policy.add_rules(kAllowSyscall, {SYS_personality});
   policy.add_rule(kAllowSyscall, SYS_socket,
                   {{0, Condition::Equal, AF_NETLINK}, {2, Condition::Equal, NETLINK_SOCK_DIAG}});
   // PAGEMAP_SCAN.
   policy.add_rule(kAllowSyscall, SYS_ioctl, {{1, Condition::Equal, 0xc0606610}});
   // Tracing replicas.
-  policy.add_rules(kAllowSyscall, {SYS_ptrace, SYS_process_vm_readv, SYS_process_vm_writev,
-                                   SYS_pidfd_open, SYS_pidfd_getfd});
+  policy.add_rules(kAllowSyscall,
+                   {SYS_ptrace, SYS_process_vm_readv, SYS_process_vm_writev, SYS_pidfd_getfd});
   return policy.compile();
 }
 

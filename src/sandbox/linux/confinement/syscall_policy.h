@@ -13,6 +13,9 @@ inline constexpr std::uint32_t kOwnFilterMarker = 0x746f6373;
 // outside.
 [[nodiscard]] bool is_signal_syscall(std::uint64_t number, std::uint64_t first_argument);
 
+// Whether a replica's call has failed because of its policy, so that it may succeed on the host.
+[[nodiscard]] bool is_refused_syscall(std::uint64_t number, int error_number);
+
 // For a sandbox's init process and its replicas. Those of a service that starts as root can call
 // chroot, and stop at the calls that EmulatedCredentials answers.
 [[nodiscard]] Result<SeccompProgram> compile_replica_policy(bool starts_as_root = false);

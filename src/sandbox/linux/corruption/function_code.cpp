@@ -38,6 +38,28 @@ std::vector<CodeAddress> list_return_instructions(int task_id, const StackFrame&
   return addresses;
 }
 
+bool is_canary_failure_call(int task_id, const StackFrame& frame, const CallFrame& described) {
+  constexpr std::int64_t kCanaryOffset = 0x28;  // From the thread pointer.
+  constexpr std::uint8_t kFsPrefix = 0x64;
+  // A compiler schedules other instructions between the comparison and its branch.
+  constexpr std::size_t kMaxInstructionDistance = 8;
+  const CodeAddress call = find_call_instruction(task_id, frame, described);
+  bool is_reached = false;
+  std::size_t distance = kMaxInstructionDistance;
+  visit_instructions(task_id, frame, described, [&](std::uint64_t offset, const auto& instruction) {
+    const auto& raw = instruction.raw;
+    const bool reads_canary = raw.prefix_count > 0 && raw.prefixes[0].value == kFsPrefix &&
+                              raw.disp.value == kCanaryOffset;
+    distance = reads_canary ? 0 : distance + 1;
+    const std::uint64_t next_offset = offset + instruction.length;
+    if (distance > kMaxInstructionDistance) return;
+    is_reached |= instruction.mnemonic == ZYDIS_MNEMONIC_JNZ &&
+                  next_offset + raw.imm[0].value.s == call.offset;
+    is_reached |= instruction.mnemonic == ZYDIS_MNEMONIC_JZ && next_offset == call.offset;
+  });
+  return call.is_known() && is_reached;
+}
+
 CodeAddress find_call_instruction(int task_id, const StackFrame& frame,
                                   const CallFrame& described) {
   CodeAddress address;

@@ -15,4 +15,8 @@ namespace tocsin {
 [[nodiscard]] CodeAddress find_call_instruction(int task_id, const StackFrame& frame,
                                                 const CallFrame& described);
 
+// Whether the frame's call follows a comparison of its canary, on the branch for a mismatch.
+[[nodiscard]] bool is_canary_failure_call(int task_id, const StackFrame& frame,
+                                          const CallFrame& described);
+
 }  // namespace tocsin

@@ -1,6 +1,8 @@
 #include "sandbox/linux/corruption/heap_walk.h"
 
+#include "sandbox/linux/binary/allocator_discovery.h"
 #include "sandbox/linux/binary/heap_regions.h"
+#include "sandbox/linux/corruption/boundary_search.h"
 #include "sandbox/pages.h"
 
 namespace tocsin {
@@ -76,6 +78,15 @@ std::optional<SlotWatch> find_heap_damage(int task_id, const ModuleMap& modules,
                      {previous_chunk, previous_chunk + kSlotBytes, chunk, chunk + kSlotBytes}};
   }
   return std::nullopt;
+}
+
+std::vector<SlotWatch> list_heap_damage(int task_id, ByteView input, std::size_t max_chunk_count) {
+  const ModuleMap modules(task_id);
+  if (auto damage = find_heap_damage(task_id, modules, max_chunk_count))
+    return {std::move(*damage)};
+  const AllocatorLayout allocator = discover_allocator(task_id, modules);
+  if (allocator.kind == AllocatorKind::Other) return {};
+  return find_crossed_boundaries(task_id, modules, allocator, input);
 }
 
 std::optional<std::uint64_t> find_allocation_before(int task_id, const ModuleMap& modules,

@@ -8,8 +8,8 @@
 
 // Finds overflows of glibc's heap. The word after the usable size of an allocation is the size
 // field of the next chunk, so the allocator has a red zone of its own, and the service runs
-// unmodified. Other allocators, and allocations that glibc maps separately (128 KiB or more), are
-// not covered.
+// unmodified. Allocations that glibc maps separately (128 KiB or more) are not covered. For other
+// allocators, see boundary_search.h.
 namespace tocsin {
 
 // Follows the chunks of each arena of a process whose tasks are all stopped or blocked. Returns the
@@ -17,6 +17,10 @@ namespace tocsin {
 // It examines the first max_chunk_count chunks of each region.
 [[nodiscard]] std::optional<SlotWatch> find_heap_damage(int task_id, const ModuleMap& modules,
                                                         std::size_t max_chunk_count = SIZE_MAX);
+
+// The same for any known allocator. `input` is that of the replay.
+[[nodiscard]] std::vector<SlotWatch> list_heap_damage(int task_id, ByteView input,
+                                                      std::size_t max_chunk_count = SIZE_MAX);
 
 [[nodiscard]] bool can_be_size_field(std::uint64_t word);
 

@@ -46,6 +46,7 @@ const WriteWatcher::WatchedWord* WriteWatcher::WatchedTask::find_preceding_store
 }
 
 bool WriteWatcher::observe_event(const TaskEvent& event) {
+  if (boundary_watcher_) return boundary_watcher_->observe_event(event);
   if (event.is_termination()) return false;
   // execve clears the debug registers.
   if (!tasks_.contains(event.task_id) || event.kind == TaskEventKind::Exec) arm_task(event.task_id);
@@ -54,6 +55,7 @@ bool WriteWatcher::observe_event(const TaskEvent& event) {
   const auto hits = read_watchpoint_hits(event);
   if (hits.none()) return false;
   if (task.awaits_owner) {
+    count_entry(task);
     start_watching(task);
     return true;
   }
@@ -88,12 +90,26 @@ void WriteWatcher::arm_task(int task_id) {
                                        ? read_task_word(task_id, address).value_or(0)
                                        : 0});
   }
+  for (const std::uint64_t entry : watch_.owner_entries) task.entry_counts[entry] = 0;
   watch_.owner_entries.empty() ? start_watching(task) : await_owner(task);
 }
 
 void WriteWatcher::await_owner(WatchedTask& task) {
   task.awaits_owner = true;
-  if (status_) status_ = set_hardware_breakpoints(task.id, watch_.owner_entries);
+  std::vector<std::uint64_t> entries;
+  for (const auto& [entry, count] : task.entry_counts) entries.push_back(entry);
+  if (status_) status_ = set_hardware_breakpoints(task.id, entries);
+}
+
+// Each candidate has run in the request that crashed, and the real owner has run last. So one that
+// keeps running before another has started is a stale one. If not, a thorough watch follows.
+void WriteWatcher::count_entry(WatchedTask& task) {
+  constexpr std::size_t kMaxEarlyEntryCount = 4;
+  if (task.entry_counts.size() == 1) return;
+  const auto entry = task.entry_counts.find(read_registers(task.id).value_or(Registers{}).rip);
+  if (entry != task.entry_counts.end() && ++entry->second > kMaxEarlyEntryCount &&
+      std::ranges::any_of(task.entry_counts, [](const auto& other) { return other.second == 0; }))
+    task.entry_counts.erase(entry);
 }
 
 void WriteWatcher::start_watching(WatchedTask& task) {
@@ -270,6 +286,7 @@ const ModuleMap& WriteWatcher::get_modules(int task_id, std::uint64_t code_addre
 }
 
 Result<std::optional<ObservedWrite>> WriteWatcher::take_write() {
+  if (boundary_watcher_) return boundary_watcher_->take_write();
   TOCSIN_RETURN_IF_ERROR(status_);
   // A later stack overflow is nearer to the crash. On the heap, the lower field misleads the walk.
   const auto get_rank = [](const WatchedWord& word) {

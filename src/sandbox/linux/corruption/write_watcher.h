@@ -7,6 +7,7 @@
 
 #include "platform/linux/process/watchpoints.h"
 #include "sandbox/linux/binary/stack_unwinder.h"
+#include "sandbox/linux/corruption/boundary_watcher.h"
 #include "sandbox/slot_watch.h"
 
 namespace tocsin {
@@ -20,7 +21,9 @@ class WriteWatcher {
 
   // `unwinder` must outlive the watcher.
   WriteWatcher(StackUnwinder& unwinder, ModuleReader read_modules, SlotWatch watch)
-      : unwinder_(unwinder), read_modules_(std::move(read_modules)), watch_(std::move(watch)) {}
+      : unwinder_(unwinder), read_modules_(std::move(read_modules)), watch_(std::move(watch)) {
+    if (watch_.is_slot_boundary) boundary_watcher_.emplace(unwinder, watch_.addresses.back());
+  }
 
   // Call for every event before its task is resumed. Returns true for a watchpoint's trap, which
   // must not be delivered.
@@ -46,6 +49,7 @@ class WriteWatcher {
     std::vector<WatchedWord> words;
     std::uint64_t hit_count = 1;
     bool awaits_owner = false;
+    std::map<std::uint64_t, std::size_t> entry_counts{};  // For each remaining owner entry.
 
     // Returns the watched word just below words[index] if this hit or the last one stored to it.
     [[nodiscard]] const WatchedWord* find_preceding_store(std::size_t index) const;
@@ -53,6 +57,7 @@ class WriteWatcher {
 
   void arm_task(int task_id);
   void await_owner(WatchedTask& task);
+  void count_entry(WatchedTask& task);
   void start_watching(WatchedTask& task);
   void observe_system_call(WatchedTask& task);
   void observe_stores(WatchedTask& task, std::bitset<kWatchpointCount> hits,
@@ -68,6 +73,7 @@ class WriteWatcher {
   StackUnwinder& unwinder_;
   ModuleReader read_modules_;
   SlotWatch watch_;
+  std::optional<BoundaryWatcher> boundary_watcher_;  // If set, it does all the work.
   std::map<int, WatchedTask> tasks_;
   std::optional<ModuleMap> modules_;
   Result<> status_;

@@ -99,10 +99,15 @@ std::optional<TimedWait> describe_timed_wait(int task_id, const BlockedSyscall& 
                                              Duration max_timeout) {
   const auto timeout = read_syscall_timeout(task_id, blocked);
   if (!timeout || *timeout > max_timeout) return std::nullopt;
+  const bool has_deadline =
+      (blocked.number == SYS_futex && (blocked.arguments[1] & FUTEX_CMD_MASK) != FUTEX_WAIT) ||
+      (blocked.number == SYS_clock_nanosleep && (blocked.arguments[1] & TIMER_ABSTIME) != 0);
   return TimedWait{{task_id, blocked.stack_pointer},
                    *timeout,
                    is_sleep(blocked),
-                   read_status_number(task_id, "voluntary_ctxt_switches")};
+                   read_status_number(task_id, "voluntary_ctxt_switches"),
+                   static_cast<std::int64_t>(blocked.number),
+                   has_deadline};
 }
 
 bool BlockedTaskScanner::scan_task(int task_id, std::vector<TimedWait>& waits) {

@@ -20,6 +20,8 @@ struct TimedWait {
   bool is_sleep = false;  // It waits for nothing but time.
   // How often the task has blocked. Unset for a wait that has not begun.
   std::optional<int> context_switch_count;
+  std::int64_t syscall_number = 0;  // SYS_timerfd_settime for a timerfd.
+  bool has_deadline = false;  // The service has given a time of its clock instead of a duration.
 };
 
 // Returns the timeout in the arguments of a blocking syscall, if it has one.

@@ -14,6 +14,7 @@
 #include "platform/linux/io/borrowed_descriptor.h"
 #include "platform/linux/io/open_file.h"
 #include "platform/linux/network/service_socket.h"
+#include "sandbox/linux/corruption/function_code.h"
 #include "sandbox/linux/spec/host_paths.h"
 
 namespace tocsin {
@@ -122,6 +123,19 @@ void locate_call(StackUnwinder& unwinder, int task_id, const Registers& register
       find_caller_code_location(unwinder, task_id, registers, modules, 0, kStaticChainLength);
   call.call_stack = unwinder.describe_frames(
       task_id, unwinder.list_frames(task_id, registers, modules, kMaxCallStackDepth), modules);
+}
+
+std::optional<FailedCheck> find_silent_check(StackUnwinder& unwinder, int task_id,
+                                             const Registers& registers) {
+  constexpr ByteView kHaltInstruction = "\xf4";
+  if (read_task_memory(task_id, registers.rip, 1) != kHaltInstruction) return std::nullopt;
+  const ModuleMap modules(task_id);
+  const auto frames = unwinder.list_frames(task_id, registers, modules, 2);
+  const CallFrames described = unwinder.describe_frames(task_id, frames, modules);
+  if (described.size() < 2 || frames[1].stack_pointer != registers.rsp + sizeof(std::uint64_t) ||
+      !is_canary_failure_call(task_id, frames[1], described[1]))
+    return std::nullopt;
+  return FailedCheck{to_string(described[1].address), /*is_stack_protector=*/true};
 }
 
 std::optional<FailedCheck> find_failed_check(StackUnwinder& unwinder, int task_id,

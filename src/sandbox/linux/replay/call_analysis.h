@@ -45,4 +45,9 @@ struct FailedCheck {
 [[nodiscard]] std::optional<FailedCheck> find_failed_check(StackUnwinder& unwinder, int task_id,
                                                            const Registers& registers);
 
+// Returns the failed check if the task has faulted in musl's __stack_chk_fail, which reports
+// nothing. It is recognised by its call, to which the caller branches if its canary has changed.
+[[nodiscard]] std::optional<FailedCheck> find_silent_check(StackUnwinder& unwinder, int task_id,
+                                                           const Registers& registers);
+
 }  // namespace tocsin

@@ -8,12 +8,14 @@
 
 namespace tocsin {
 
-// Observes each syscall of a replay, and records what the service asks for and does not get.
+// Call at each Syscall stop. A call that names a data file without its content fails with ENOENT.
+void hide_data_file(const ReplicaSpec& spec, int task_id);
+
+// Observes each syscall of a start or a replay, and records what the service asks for and does not
+// get. The use of a stub is not among that: see StubRouter.
 class GapObserver final : public StopHandler {
  public:
-  // For a proof, only the files and the back ends without a stub that the replay asks for count,
-  // and the back ends of the start. Runtimes fall back from refused calls, and state starts empty.
-  enum class Subject : std::uint8_t { Refutation, Proof };
+  enum class Subject : std::uint8_t { Start, Refutation, Proof };
 
   // `spec` must outlive the observer.
   GapObserver(const ReplicaSpec& spec, Subject subject)
@@ -24,16 +26,21 @@ class GapObserver final : public StopHandler {
 
  private:
   [[nodiscard]] std::optional<ReplicaGap> observe_syscall(int task_id, const Registers& registers);
+  [[nodiscard]] std::optional<ReplicaGap> observe_start_lookup(int task_id,
+                                                               const Registers& registers);
+  [[nodiscard]] std::optional<ReplicaGap> observe_send(int task_id, const Registers& registers);
   [[nodiscard]] std::optional<ReplicaGap> observe_path(const Path& path,
                                                        const Registers& registers);
-  [[nodiscard]] bool is_shared_with_host(const Path& path) const;
-  // Returns a gap if the list is full, because the host cannot examine that path.
+  // Returns a gap if the agent cannot examine the path: the list is full, or the root differs.
   [[nodiscard]] std::optional<ReplicaGap> add_unknown_path(const Path& path);
 
   const ReplicaSpec& spec_;
   Subject subject_;
   AbsentPathObserver libraries_;
   ReplayAudit audit_;
+  bool has_full_queue_ = false;
+  bool has_queue_reader_ = false;
+  std::string last_receiver_;  // Of a datagram. It is inside the replica.
 };
 
 }  // namespace tocsin

@@ -59,21 +59,6 @@ bool is_shell(const std::string& program_name) {
   return program_name == "sh" || program_name == "dash" || program_name == "bash";
 }
 
-bool is_shared_path(const ReplicaSpec& spec, const Path& path) {
-  return path == path.lexically_normal() && !is_hidden_path(spec, path) &&
-         is_within_any_directory(path.native(), spec.runtime_directories);
-}
-
-// The target of a dangling symlink can exist on the host.
-bool is_absent_shared_path(const ReplicaSpec& spec, Path path) {
-  if (!is_shared_path(spec, path)) return false;
-  std::error_code error;
-  while (std::filesystem::symlink_status(path, error).type() ==
-         std::filesystem::file_type::not_found)
-    path = path.parent_path();
-  return is_shared_path(spec, std::filesystem::canonical(path, error));
-}
-
 // Any other file of a replica is a substitute, or a snapshot that the host may have changed.
 bool is_installed_file(const ReplicaSpec& spec, const Path& path) {
   std::error_code error;

@@ -1,6 +1,7 @@
 #include "sandbox/linux/replay/input_feeder.h"
 
 #include <algorithm>
+#include <set>
 
 #include "platform/linux/network/replica_network.h"
 #include "sandbox/linux/replay/socket_lookup.h"
@@ -37,6 +38,26 @@ Result<> InputFeeder::start_first_step() {
   return {};
 }
 
+// An error for an absent listener would make the check inconclusive, and so spare a forger.
+PrivateListener InputFeeder::get_listener(const MessageRoute& route) const {
+  const std::vector<PrivateListener> listeners = list_replica_listeners(spec_);
+  return listeners.at(route.listener_index < listeners.size() ? route.listener_index : 0);
+}
+
+Endpoint InputFeeder::find_server(const MessageRoute& route) const {
+  const PrivateListener listener = get_listener(route);
+  return find_socket_endpoint(sockets_.diagnostics.get(), listener.protocol,
+                              {server_.address, listener.port}, route.socket_index);
+}
+
+bool InputFeeder::lacks_socket() const {
+  std::set<std::size_t> connection_indices;
+  return std::ranges::any_of(get_script().layout.routes, [&](const MessageRoute& route) {
+    return route.socket_index != 0 && connection_indices.insert(route.connection_index).second &&
+           find_server(route).address == server_.address;
+  });
+}
+
 Result<> InputFeeder::open_connection(const MessageRoute& route) {
   std::size_t listener_index = route.listener_index;
   const std::size_t listener_count = spec_.settings.extra_listeners.size() + 1;
@@ -47,12 +68,9 @@ Result<> InputFeeder::open_connection(const MessageRoute& route) {
       return {};
     }
   }
-  // An error would make the check inconclusive, and so spare the sender of a forgery.
-  if (listener_index > spec_.settings.extra_listeners.size()) listener_index = 0;
-  const PrivateListener listener = list_replica_listeners(spec_).at(listener_index);
-  const Endpoint server =
-      find_socket_endpoint(sockets_.diagnostics.get(), listener.protocol,
-                           {server_.address, listener.port}, route.socket_index);
+  if (listener_index >= listener_count) listener_index = 0;
+  const PrivateListener listener = get_listener(route);
+  const Endpoint server = find_server(route);
   const bool is_tcp = listener.protocol == Protocol::Tcp;
   const Bytes preamble = is_client_remote_ ? spec_.settings.remote_preamble.value_or("")
                                            : spec_.settings.connection_preamble;
@@ -110,8 +128,6 @@ bool InputFeeder::start_next_step() {
   last_message_indices_[current_index_] = message_index;
   connection.send_message(binder_.prepare_message(message_index, replies_));
   const bool is_last = sent_message_count_ == get_script().messages.size();
-  is_first_reply_final_ = is_first && is_last && connection.get_protocol() == Protocol::Tcp &&
-                          !get_script().recorded_replies.empty();
   is_half_close_due_ = connection.get_protocol() == Protocol::Tcp &&
                        (is_last ? ends_with_half_close_ : route.closes_connection);
   return true;

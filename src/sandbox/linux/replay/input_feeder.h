@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
@@ -20,18 +21,17 @@ class InputFeeder {
   InputFeeder& operator=(const InputFeeder&) = delete;
   ~InputFeeder();
 
-  // The client socket is connected and the service is still frozen.
+  // The client socket is connected, and the service has had no input.
   [[nodiscard]] Result<> start_first_step();
   // Returns false if no step remains or the last message's connection has been reset.
   [[nodiscard]] bool start_next_step();
   // Continues the current step and collects replies. Returns true if any data moved.
   bool transfer_data();
 
-  [[nodiscard]] bool awaits_final_reply() const { return !is_step_answered_ && !has_next_step(); }
-  // Whether a recorded session has ended with the reply to the first message of a TCP connection.
-  [[nodiscard]] bool may_end_with_greeting() const {
-    return is_first_reply_final_ && is_step_answered_ && !has_next_step();
-  }
+  [[nodiscard]] bool has_next_step() const;
+  [[nodiscard]] bool is_step_answered() const { return is_step_answered_; }
+  // Whether the replica does not listen on a further socket that the script names.
+  [[nodiscard]] bool lacks_socket() const;
 
   struct DeliveryState {
     InputProgress progress = InputProgress::Unanswered;
@@ -54,12 +54,19 @@ class InputFeeder {
   [[nodiscard]] std::size_t get_ambiguous_match_count() const {
     return binder_.get_ambiguous_match_count();
   }
+  [[nodiscard]] bool has_certificate_request() const {
+    return std::ranges::any_of(connections_, &ReplayConnection::has_certificate_request);
+  }
+  [[nodiscard]] bool has_certificate_refusal() const {
+    return std::ranges::any_of(connections_, &ReplayConnection::has_certificate_refusal);
+  }
   [[nodiscard]] std::vector<Bytes> take_replies() { return std::move(replies_); }
   [[nodiscard]] ReplayScript take_sent_script() { return binder_.take_sent_script(); }
 
  private:
   [[nodiscard]] const ReplayScript& get_script() const { return binder_.get_script(); }
-  [[nodiscard]] bool has_next_step() const;
+  [[nodiscard]] PrivateListener get_listener(const MessageRoute& route) const;
+  [[nodiscard]] Endpoint find_server(const MessageRoute& route) const;
   [[nodiscard]] Result<> open_connection(const MessageRoute& route);
 
   const ReplayDescriptors& sockets_;
@@ -80,7 +87,6 @@ class InputFeeder {
   std::vector<Bytes> replies_;
   std::size_t reply_bytes_ = 0;
   bool is_step_answered_ = false;
-  bool is_first_reply_final_ = false;
 };
 
 }  // namespace tocsin

@@ -8,8 +8,9 @@
 #include "platform/linux/process/ptrace_step.h"
 #include "sandbox/linux/corruption/write_watcher.h"
 #include "sandbox/linux/replay/assumed_program.h"
-#include "sandbox/linux/replay/final_timer_wait.h"
+#include "sandbox/linux/replay/effect_probe.h"
 #include "sandbox/linux/replay/input_feeder.h"
+#include "sandbox/linux/replay/timer_descriptors.h"
 #include "sandbox/linux/replay/violation_monitor.h"
 #include "sandbox/linux/replay/virtual_clock.h"
 #include "sandbox/stall_meter.h"
@@ -26,20 +27,11 @@ constexpr Duration kMemoryCheckCpuInterval = std::chrono::milliseconds(1);
 
 // Long enough for a stepped syscall that does not block to finish.
 constexpr Duration kMinTracedScanInterval = std::chrono::microseconds(150);
-// See ReplayConditions::ends_long_sleeps.
-constexpr std::size_t kMaxWakeCount = 16;
-// A task that starts more than this many others in one step, and more than in the previous step, is
-// catching up on missed intervals. Each further step would double the cost of the replay.
-constexpr std::size_t kMaxCatchUpTaskCount = 16;
-
-// The steps double until their sum reaches a daily job. A longer advance would make a service that
-// catches up on each missed interval exceed its CPU limit.
-Duration compute_clock_step(Duration timeout, std::size_t wake_count) {
-  constexpr Duration kMaxAdvance = std::chrono::hours(25);
-  const Duration first_step = std::min(timeout, kMaxAdvance);
-  const Duration doubled_step = first_step * (1 << wake_count);
-  return std::max(first_step, std::min(doubled_step, kMaxAdvance - (doubled_step - first_step)));
-}
+// The timers that the input has started expire before a replay ends, as far as this.
+constexpr VirtualClock::Horizon kFinalHorizon{IdlePolicy::kMaxDeferral, 32};
+constexpr VirtualClock::Horizon kLateSocketHorizon{std::chrono::seconds(30), 8, true};
+// With ReplayConditions::advances_clocks, for the sleeps that withhold a reply before the last.
+constexpr VirtualClock::Horizon kStepHorizon{VirtualClock::kDay.max_advance, 8};
 
 class Replay final : public InputSource {
  public:
@@ -53,9 +45,7 @@ class Replay final : public InputSource {
                 options.conditions.is_client_remote),
         idle_policy_(sandbox.get_initial_waits()),
         monitor_(sandbox, ViolationMonitor::Detail::Full, options.conditions,
-                 options.conditions.helper_selector
-                     ? std::accumulate(script.messages.begin(), script.messages.end(), Bytes())
-                     : Bytes()) {
+                 std::accumulate(script.messages.begin(), script.messages.end(), Bytes())) {
     if (options.program_assumption != ProgramAssumption::None)
       assumed_program_.emplace(script.messages, options.program_assumption, options.contains_name);
   }
@@ -66,34 +56,35 @@ class Replay final : public InputSource {
     if (options_.watch)
       watcher_.emplace(sandbox_.get_context().unwinder,
                        std::bind_front(&Sandbox::read_modules, &sandbox_), *options_.watch);
-    if (watcher_ || handler_ != nullptr || checkpoint_ != nullptr)
+    if (watcher_ || handler_ != nullptr || syscall_observer_ != nullptr || checkpoint_ != nullptr)
       pinning_.emplace(tasks_.get_task_ids());
     if (handler_ != nullptr) handler_->attach_tasks(*this);
+    for (const auto& probe : options_.probes) probe->start_replay(sandbox_);
     if (checkpoint_ != nullptr) {
       if (watcher_) checkpoint_->note_watchpoints();
       if (handler_ != nullptr || assumed_program_) checkpoint_->note_external_writes();
     }
     const ReplayConditions& conditions = options_.conditions;
-    if (has_stubs())
-      TOCSIN_RETURN_IF_ERROR(
-          exchange_stub_recording(sandbox_.get_descriptors(), conditions.fails_stubs));
+    TOCSIN_RETURN_IF_ERROR(sandbox_.get_stubs().begin_run(conditions.fails_stubs));
     // A checkpoint restores neither a closed connection to a stub nor unread helper output.
     if (checkpoint_ != nullptr && (conditions.fails_stubs || !conditions.helper_output.empty() ||
                                    conditions.is_client_remote))
       checkpoint_->invalidate();
-    TOCSIN_RETURN_IF_ERROR(feeder_.start_first_step());
+    if (conditions.defers_timers) std::ranges::for_each(sandbox_.get_initial_waits(), defer_wait);
+    lacks_socket_ = feeder_.lacks_socket();
+    is_awaiting_socket_ = lacks_socket_ && options_.uses_virtual_clock;
+    if (!is_awaiting_socket_) TOCSIN_RETURN_IF_ERROR(feeder_.start_first_step());
     for (const int task_id : frozen_ids) {
       if (!outcome_) handle_event({task_id, TaskEventKind::Interrupted});
     }
+    if (is_awaiting_socket_) TOCSIN_RETURN_IF_ERROR(await_late_socket());
     while (!outcome_) run_iteration();
     return complete_outcome();
   }
 
   Result<ReplayOutcome> complete_outcome() {
-    if (has_stubs()) {
-      TOCSIN_ASSIGN_OR_RETURN(endpoint, exchange_stub_recording(sandbox_.get_descriptors(), false));
-      outcome_->used_stub = std::move(endpoint);
-    }
+    TOCSIN_ASSIGN_OR_RETURN(used_stub, sandbox_.get_stubs().finish_run());
+    outcome_->used_stub = std::move(used_stub);
     // The out-of-memory killer may have ended the process that would have shown a violation.
     if (outcome_->end == ReplayEnd::Completed &&
         (monitor_.was_killed_from_outside() || !tasks_.is_init_alive())) {
@@ -113,18 +104,19 @@ class Replay final : public InputSource {
     outcome_->cpu_time = used_cpu_time_;
     outcome_->sent_script = feeder_.take_sent_script();
     outcome_->replies = feeder_.take_replies();
+    outcome_->has_certificate_request = feeder_.has_certificate_request();
+    outcome_->has_certificate_refusal = feeder_.has_certificate_refusal();
     outcome_->sent_message_count = feeder_.get_sent_message_count();
     outcome_->exec_calls = monitor_.take_exec_calls();
+    for (const auto& probe : options_.probes) probe->finish_replay(*outcome_);
     if (assumed_program_) assumed_program_->remove_dependent_calls(outcome_->exec_calls);
     if (has_skipped_sleep_ && outcome_->end == ReplayEnd::Completed) {
       outcome_->has_skipped_sleep = true;
       outcome_->detail = fmt::format("a sleep beyond timeout={}ms", to_milliseconds(get_timeout()));
     }
-    outcome_->has_nonperiodic_sleep = std::ranges::any_of(
-        wake_counts_, [](const auto& entry) { return entry.second < kMaxWakeCount; });
+    outcome_->lacks_socket = lacks_socket_;
     outcome_->has_leading_ipv6_socket = sandbox_.get_private_port().has_leading_ipv6_socket();
-    outcome_->has_timer_after_greeting = has_timer_after_greeting_;
-    outcome_->has_skipped_timer = has_skipped_timer_;
+    outcome_->has_skipped_timer = has_skipped_timer_ && outcome_->end == ReplayEnd::Completed;
     outcome_->has_sent_end_of_input = has_sent_end_of_input_;
     outcome_->has_unknown_helper_result =
         helpers_.has_unknown_result() ||
@@ -151,21 +143,39 @@ class Replay final : public InputSource {
   [[nodiscard]] const TaskTable& get_tasks() const override { return tasks_; }
 
   [[nodiscard]] ResumeMode get_resume_mode() const override {
-    const bool stops_at_calls = assumed_program_ || options_.conditions.enforces_private_files ||
-                                (handler_ != nullptr && options_.conditions.helper_selector) ||
-                                (watcher_ && watcher_->needs_system_call_stops());
+    const bool stops_at_calls =
+        syscall_observer_ != nullptr || assumed_program_ ||
+        options_.conditions.enforces_private_files || options_.conditions.advances_clocks ||
+        (handler_ != nullptr && options_.conditions.helper_selector) ||
+        (watcher_ && watcher_->needs_system_call_stops()) ||
+        std::ranges::any_of(options_.probes, &EffectProbe::needs_system_call_stops);
     return stops_at_calls ? ResumeMode::StopAtSyscall : ResumeMode::Continue;
   }
 
  private:
-  // The tasks that one task has started in its last two clock steps.
-  struct ChildCounts {
-    std::size_t previous = 0;
-    std::size_t current = 0;
-  };
+  // A replica is frozen once its first socket listens, and may open another after a timer.
+  Result<> await_late_socket() {
+    pollfd no_descriptor{-1, 0, 0};
+    while (!outcome_ && !tasks_.get_tasks().empty()) {
+      sandbox_.get_context().wait_for_activity(no_descriptor, kMinTracedScanInterval);
+      std::optional<std::vector<TimedWait>> waits;
+      if (!handle_pending_events() && !outcome_) waits = sandbox_.scan_tasks();
+      if (waits) lacks_socket_ = feeder_.lacks_socket();
+      if (waits && (!lacks_socket_ ||
+                    !clock_.expire_next_timers(add_timer_descriptors(*waits), kLateSocketHorizon)))
+        break;
+      if (!outcome_) outcome_ = check_limits();
+    }
+    is_awaiting_socket_ = false;
+    clock_.restart_horizon();
+    return outcome_ ? Result<>() : feeder_.start_first_step();
+  }
 
-  [[nodiscard]] bool has_stubs() const {
-    return !sandbox_.get_context().spec.settings.backend_stubs.empty();
+  void redirect_bind(int task_id) {
+    if (const auto registers = read_registers(task_id)) {
+      sandbox_.get_private_port().handle_syscall(task_id, tasks_.get_tasks().at(task_id).process_id,
+                                                 *registers);
+    }
   }
 
   void run_iteration() {
@@ -204,6 +214,7 @@ class Replay final : public InputSource {
     if (feeder_.start_next_step()) {
       has_sent_end_of_input_ = has_sent_all_messages;
       idle_policy_.restart_waits();
+      clock_.restart_horizon();
       last_activity_time_ = get_current_time();
       outcome_ = check_limits();
     } else {
@@ -223,12 +234,23 @@ class Replay final : public InputSource {
     return has_resumed_task;
   }
 
+  // A probe may end the replay.
+  void notify_observers(const TaskEvent& event) {
+    clock_.observe_event(event);
+    helpers_.observe_event(event);
+    if (syscall_observer_ && syscall_observer_->handle_event(event) == StopAction::Finish)
+      syscall_observer_ = nullptr;
+    for (const auto& probe : options_.probes) {
+      if (!helpers_.is_helper_task(event.task_id) && probe->observe_event(event))
+        outcome_.emplace();
+    }
+    if (outcome_ && checkpoint_ != nullptr) checkpoint_->invalidate();
+  }
+
   void handle_event(const TaskEvent& event) {
     ++event_count_;
-    if (event.is_task_creation() && child_counts_.contains(event.task_id))
-      ++child_counts_[event.task_id].current;
-    end_interrupted_sleep(event);
-    helpers_.observe_event(event);
+    notify_observers(event);
+    if (outcome_) return;
     const bool is_helper = helpers_.is_helper_task(event.task_id);
     const ResumeMode mode = handler_ != nullptr ? ResumeMode::StopAtSyscall : get_resume_mode();
     if (assumed_program_ && event.kind == TaskEventKind::Syscall)
@@ -246,6 +268,7 @@ class Replay final : public InputSource {
       outcome_ = {ReplayEnd::FinishedByHandler};
     } else if (action == StopAction::Default || event.is_termination()) {
       outcome_ = monitor_.observe_event(event);
+      if (is_awaiting_socket_ && event.kind == TaskEventKind::Seccomp) redirect_bind(event.task_id);
       if (helpers_.has_unknown_result()) outcome_.emplace();
       if (outcome_) return;
       if (checkpoint_ != nullptr && event.kind == TaskEventKind::Signal)
@@ -273,58 +296,69 @@ class Replay final : public InputSource {
       idle_policy_.restart_waits();
     }
     used_sleep_time_ += sleep_time;
-    const auto is_long_sleep = [&](const TimedWait& wait) {
-      return options_.skips_long_sleeps && idle_policy_.is_new_sleep(wait) &&
-             wait.timeout >= std::min(get_timeout(), options_.min_skipped_sleep);
-    };
-    std::vector<TimedWait> long_sleeps;
-    std::ranges::copy_if(*waits, std::back_inserter(long_sleeps), is_long_sleep);
-    std::erase_if(*waits, is_long_sleep);
-    is_sleeping_ = !idle_policy_.is_idle(*waits, delivery->progress, scan_time);
-    if (is_sleeping_ || sandbox_.unblock_queue_senders()) return false;
-    if (feeder_.awaits_final_reply() &&
-        final_wait_.is_pending(*waits, call.task_id, used_sleep_time_)) {
-      has_skipped_timer_ = options_.skips_final_timers;
-      is_sleeping_ = !has_skipped_timer_;
-      if (is_sleeping_) return false;
+    return are_timers_finished(std::move(*waits), delivery->progress, scan_time);
+  }
+
+  // The timer rule. The replay waits as IdlePolicy says, but not for long sleeps. At its end, the
+  // short timers that the input has started expire on the virtual clock, and any other is reported.
+  // With advances_clocks, all of them expire instead.
+  bool are_timers_finished(std::vector<TimedWait> waits, InputProgress progress,
+                           TimePoint scan_time) {
+    const bool is_last_step = !feeder_.has_next_step();
+    const bool advances_clocks = options_.conditions.advances_clocks;
+    // The half-close may cancel an unanswered request.
+    if (advances_clocks &&
+        (is_last_step || (feeder_.has_sent_all_messages() && !feeder_.is_step_answered()))) {
+      is_sleeping_ = false;
+      return !sandbox_.unblock_tasks() &&
+             !clock_.expire_next_timers(add_timer_descriptors(waits), VirtualClock::kDay);
     }
-    has_timer_after_greeting_ = feeder_.may_end_with_greeting() &&
-                                final_wait_.is_pending(*waits, call.task_id, used_sleep_time_);
-    if (options_.conditions.ends_long_sleeps) return !interrupt_sleeps(long_sleeps);
-    has_skipped_sleep_ |= !long_sleeps.empty();
+    const auto long_sleeps = std::partition(waits.begin(), waits.end(), [&](const TimedWait& wait) {
+      return !options_.skips_long_sleeps || !idle_policy_.is_new_sleep(wait) ||
+             wait.timeout < std::min(get_timeout(), options_.min_skipped_sleep);
+    });
+    is_sleeping_ = !idle_policy_.is_idle({waits.begin(), long_sleeps}, progress, scan_time);
+    if (is_sleeping_ || sandbox_.unblock_tasks()) return false;
+    if (advances_clocks) {
+      return progress == InputProgress::Answered ||
+             !clock_.expire_next_timers({long_sleeps, waits.end()}, kStepHorizon);
+    }
+    has_skipped_sleep_ |= long_sleeps != waits.end();
+    if (!is_last_step || !options_.uses_virtual_clock) return true;
+    waits = add_timer_descriptors(std::move(waits));
+    std::vector<TimedWait> new_timers;
+    std::ranges::copy_if(waits, std::back_inserter(new_timers), [this](const TimedWait& wait) {
+      return !wait.is_sleep &&
+             wait.timeout - (wait.has_deadline ? clock_.get_advance() : Duration()) <=
+                 IdlePolicy::kMaxDeferral &&
+             !is_initial_timer(wait);
+    });
+    if (clock_.expire_next_timers(new_timers, kFinalHorizon)) return false;
+    has_skipped_timer_ = !waits.empty();
+    has_skipped_sleep_ |= std::ranges::any_of(
+        waits, [this](const TimedWait& wait) { return wait.is_sleep && !is_initial_timer(wait); });
     return true;
   }
 
-  // Returns false if all are periodic.
-  bool interrupt_sleeps(const std::vector<TimedWait>& sleeps) {
-    for (const TimedWait& sleep : sleeps) {
-      const int task_id = sleep.key.first;
-      std::size_t& wake_count = wake_counts_[sleep.key];
-      if (wake_count == kMaxWakeCount || clock_steps_.contains(task_id)) continue;
-      if (options_.conditions.advances_clocks && is_catching_up(task_id)) continue;
-      clock_steps_[task_id] = compute_clock_step(sleep.timeout, wake_count++);
-      interrupt_task(task_id);
-    }
-    return !clock_steps_.empty();
+  // An event loop that shortens a long timeout has a new timer.
+  [[nodiscard]] bool is_initial_timer(const TimedWait& wait) const {
+    const auto is_same = [&](const TimedWait& initial) {
+      return initial.key == wait.key &&
+             (initial.is_sleep || initial.timeout <= IdlePolicy::kMaxDeferral);
+    };
+    return std::ranges::any_of(sandbox_.get_initial_waits(), is_same) ||
+           std::ranges::any_of(sandbox_.get_initial_timers(), is_same);
   }
 
-  // Starts a new step of the task unless it returns true.
-  bool is_catching_up(int task_id) {
-    ChildCounts& counts = child_counts_[task_id];
-    if (counts.current > std::max(counts.previous, kMaxCatchUpTaskCount) && counts.previous > 0)
-      return true;
-    counts.previous = std::exchange(counts.current, 0);
-    return false;
-  }
-
-  // Any stop cancels the interrupt.
-  void end_interrupted_sleep(const TaskEvent& event) {
-    const auto step = clock_steps_.extract(event.task_id);
-    if (!step || event.is_termination()) return;
-    if (options_.conditions.advances_clocks)
-      advance_process_clocks(sandbox_, event.task_id, step.mapped());
-    const auto registers = read_registers(event.task_id);
-    if (registers && is_syscall_interrupted(*registers)) skip_syscall(event.task_id, *registers, 0);
+  // Also removes the waits of the init process.
+  [[nodiscard]] std::vector<TimedWait> add_timer_descriptors(std::vector<TimedWait> waits) {
+    std::erase_if(waits, [this](const TimedWait& wait) {
+      return wait.key.first == tasks_.get_init_process_id();
+    });
+    if (sandbox_.has_timer_descriptor())
+      std::ranges::copy(timer_scanner_.scan_timers(tasks_.get_process_ids()).waits,
+                        std::back_inserter(waits));
+    return waits;
   }
 
   [[nodiscard]] Duration get_timeout() const {
@@ -438,15 +472,15 @@ class Replay final : public InputSource {
   TimePoint last_cpu_use_time_{};
   bool has_skipped_sleep_ = false;
   bool has_skipped_timer_ = false;
-  bool has_timer_after_greeting_ = false;
-  std::map<TimedWait::Key, std::size_t> wake_counts_;
-  std::map<int, Duration> clock_steps_;  // By the ID of a task whose sleep is being interrupted.
-  std::map<int, ChildCounts> child_counts_;
+  bool lacks_socket_ = false;
+  bool is_awaiting_socket_ = false;
   StopHandler* const handler_ = options_.stop_handler;
+  StopHandler* syscall_observer_ = options_.syscall_observer;
   Checkpoint* const checkpoint_ = sandbox_.get_checkpoint();
   InputFeeder feeder_;
   IdlePolicy idle_policy_;
-  FinalTimerWait final_wait_{sandbox_};
+  VirtualClock clock_{sandbox_};
+  TimerDescriptorScanner timer_scanner_;
   ViolationMonitor monitor_;
   HelperRunner& helpers_ = monitor_.get_helpers();
   std::optional<ReplayOutcome> outcome_;

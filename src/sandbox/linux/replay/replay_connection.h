@@ -33,6 +33,12 @@ class ReplayConnection {
   [[nodiscard]] std::optional<std::uint64_t> count_unread_bytes();
   [[nodiscard]] pollfd get_poll_entry() const;
   [[nodiscard]] Protocol get_protocol() const { return listener_.protocol; }
+  [[nodiscard]] bool has_certificate_request() const {
+    return tls_ && tls_->has_certificate_request();
+  }
+  [[nodiscard]] bool has_certificate_refusal() const {
+    return has_certificate_request() && (has_reply_stream_ended_ || !tls_->get_error().empty());
+  }
   [[nodiscard]] bool is_reset() const { return is_reset_; }
 
  private:

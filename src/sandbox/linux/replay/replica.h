@@ -13,6 +13,7 @@
 
 namespace tocsin {
 
+class EffectProbe;
 class Sandbox;
 class TaskTable;
 
@@ -66,6 +67,7 @@ enum class ReplicaUse : std::uint8_t {
   // StopHandler must change nothing but its registers and its writable memory.
   Restorable,
   Final,  // The replica may have been restored, and is not used again.
+  New,    // Like Any, but the replica starts now, so none of its timers has expired while frozen.
 };
 
 struct ReplayOptions {
@@ -92,7 +94,12 @@ struct ReplayOptions {
   // A task that sleeps for the whole timeout counts as idle. Sets ReplayOutcome::has_skipped_sleep.
   bool skips_long_sleeps = false;
   Duration min_skipped_sleep = Duration::max();  // Replaces that timeout if it is shorter.
-  bool skips_final_timers = false;  // Omits FinalTimerWait; see ReplayOutcome::has_skipped_timer.
+  // Timers expire early at the end, and while a socket is absent. Not for an interpreting handler.
+  bool uses_virtual_clock = false;
+  std::vector<std::shared_ptr<EffectProbe>> probes{};  // Each serves one replay.
+  // Gets each event, with stops at every syscall, until it returns StopAction::Finish. Unlike a
+  // stop_handler it must not change the replica, and it does not end the replay.
+  StopHandler* syscall_observer = nullptr;
 };
 
 // One confined copy of the service that has started, listens and has seen no input. Every task is

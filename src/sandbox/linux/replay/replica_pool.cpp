@@ -27,9 +27,12 @@ class SandboxPool final : public ReplicaPool {
                  {},
                  std::move(system_files)},
         warm_count_(options.warm_count),
-        has_spare_(options.has_spare) {}
+        has_spare_(options.has_spare) {
+    context_.audits_start = options.audits_start;
+  }
 
   Result<Replica> acquire(ReplicaUse use) override {
+    if (use == ReplicaUse::New) discard_warm_replicas();
     Sandbox* sandbox = nullptr;
     if (use == ReplicaUse::Restorable ||
         (use == ReplicaUse::Final && find_sandbox(State::Warm) == nullptr)) {
@@ -54,6 +57,19 @@ class SandboxPool final : public ReplicaPool {
     if (spare == nullptr || spare == find_first_checkpoint()->get()) return std::nullopt;
     spare->mark_in_use();
     return make_replica(*spare);
+  }
+
+  Result<Replica> acquire_without_substitutes() override {
+    TOCSIN_ASSIGN_OR_RETURN(sandbox, Sandbox::create(context_, creation_, -1));
+    TOCSIN_RETURN_IF_ERROR(sandbox->start_replica(/*fails_substitutes=*/true));
+    pollfd no_descriptor{-1, 0, 0};
+    while (true) {
+      TOCSIN_RETURN_IF_ERROR(sandbox->advance_state());
+      if (sandbox->get_state() == State::Warm) break;
+      context_.wait_for_activity(no_descriptor, sandbox->get_advance_timeout());
+    }
+    sandbox->mark_in_use();
+    return make_replica(*sandboxes_.emplace_back(std::move(sandbox)));
   }
 
   void recycle_replicas() override {
@@ -92,8 +108,16 @@ class SandboxPool final : public ReplicaPool {
   }
   [[nodiscard]] bool has_restored_replica() const override { return context_.has_restored_replica; }
   [[nodiscard]] const ReplicaSpec& get_spec() const override { return context_.spec; }
+  [[nodiscard]] const ReplayAudit& get_start_audit() const override { return context_.start_audit; }
 
  private:
+  void discard_warm_replicas() {
+    while (Sandbox* const sandbox = find_sandbox(State::Warm)) {
+      sandbox->mark_in_use();
+      sandbox->release_replica();
+    }
+  }
+
   [[nodiscard]] std::size_t count_sandboxes(State state) const {
     return std::count_if(sandboxes_.begin(), sandboxes_.end(),
                          [&](const auto& sandbox) { return sandbox->get_state() == state; });

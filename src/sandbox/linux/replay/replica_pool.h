@@ -5,6 +5,7 @@
 
 #include "sandbox/linux/replay/replica.h"
 #include "sandbox/linux/spec/replica_spec.h"
+#include "sandbox/replica_gap.h"
 
 namespace tocsin {
 
@@ -12,6 +13,8 @@ struct ReplicaPoolOptions {
   std::size_t warm_count = 3;
   // A second warm replica gets a checkpoint, for acquire_spare.
   bool has_spare = false;
+  // Observes each syscall of the first start, for get_start_audit.
+  bool audits_start = false;
   // Confines the calling process for good: new user, mount, PID, network and IPC namespaces, a root
   // that holds only the replica's files and /proc, no capabilities, and a seccomp allow-list. Open
   // descriptors stay usable. ReplicaPool::create then returns in a child process; the original
@@ -39,6 +42,9 @@ class ReplicaPool {
   // start-up may have placed data at other addresses.
   [[nodiscard]] virtual std::optional<Replica> acquire_spare() = 0;
 
+  // Starts one replica whose start gets no substitutes; see Sandbox::start_replica.
+  [[nodiscard]] virtual Result<Replica> acquire_without_substitutes() = 0;
+
   // Restores the used replicas that can be, and kills the others. Starts none.
   virtual void recycle_replicas() = 0;
 
@@ -56,6 +62,8 @@ class ReplicaPool {
   // Whether any run has been undone.
   [[nodiscard]] virtual bool has_restored_replica() const = 0;
   [[nodiscard]] virtual const ReplicaSpec& get_spec() const = 0;
+  // With audits_start, and once a replica has started: what that one has lacked.
+  [[nodiscard]] virtual const ReplayAudit& get_start_audit() const = 0;
 
  protected:
   [[nodiscard]] static Replica make_replica(Sandbox& sandbox) { return Replica(sandbox); }

@@ -1,6 +1,7 @@
 #include "sandbox/linux/replay/timer_descriptors.h"
 
 #include <fmt/format.h>
+#include <sys/syscall.h>
 
 #include <algorithm>
 #include <sstream>
@@ -45,7 +46,10 @@ TimerDescriptorScanner::Snapshot TimerDescriptorScanner::scan_timers(
       const bool is_late = previous_keys.contains(key) && fdinfo.find("ticks: 0\n") != Bytes::npos;
       if (timeout == Duration::zero() && !is_late) continue;
       armed_keys_.insert(key);
-      snapshot.waits.push_back({key, timeout});
+      snapshot.waits.push_back({.key = key,
+                                .timeout = timeout,
+                                .syscall_number = SYS_timerfd_settime,
+                                .has_deadline = fdinfo.find("settime flags: 00\n") == Bytes::npos});
     }
   }
   return snapshot;

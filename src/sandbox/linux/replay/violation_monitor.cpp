@@ -6,6 +6,7 @@
 
 #include <climits>
 #include <csignal>
+#include <set>
 
 #include "platform/linux/process/ptrace_step.h"
 #include "sandbox/linux/confinement/replica_root.h"
@@ -21,8 +22,6 @@ namespace {
 
 constexpr std::size_t kTrapCodeBytes = 16;
 
-// A server in the style of inetd or sshd executes itself for each connection, and a JVM starts
-// every program through a launcher that reads the command from a pipe.
 bool has_damage(const ReplayOutcome& outcome) {
   return !outcome.damaged_slots.empty() && !outcome.damaged_slots.front().is_guess;
 }
@@ -44,6 +43,24 @@ bool has_captured_output(int task_id, const TaskTable& tasks) {
   return mode != 0 && !S_ISCHR(mode) &&
          (first_task_id == task_id ||
           read_task_link(task_id, "fd/1") != read_task_link(first_task_id, "fd/1"));
+}
+
+// No resident set counts the pages that write(2) adds to a file of memfd_create.
+std::uint64_t sum_memory_file_bytes(const TaskTable& tasks) {
+  constexpr std::uint64_t kBlockBytes = 512;
+  std::set<ino_t> inodes;
+  std::uint64_t total_bytes = 0;
+  for (const int process_id : tasks.get_process_ids()) {
+    for (const int descriptor : list_task_descriptors(process_id)) {
+      const std::string name = fmt::format("fd/{}", descriptor);
+      struct stat status {};
+      if (is_memory_file(process_id, descriptor) &&
+          stat(fmt::format("/proc/{}/{}", process_id, name).c_str(), &status) == 0 &&
+          inodes.insert(status.st_ino).second)
+        total_bytes += status.st_blocks * kBlockBytes;
+    }
+  }
+  return total_bytes;
 }
 
 // Never blocks: a short write to a descriptor that is ready needs no reader.
@@ -71,6 +88,8 @@ std::optional<ReplayOutcome> ViolationMonitor::observe_event(const TaskEvent& ev
 
 std::optional<ReplayOutcome> ViolationMonitor::check_memory_limit(std::uint64_t other_bytes) const {
   const std::uint64_t max_bytes = sandbox_.get_context().spec.settings.limits.max_memory_bytes;
+  if (other_bytes <= max_bytes && sandbox_.has_memory_file())
+    other_bytes += sum_memory_file_bytes(sandbox_.get_tasks());
   if (other_bytes <= max_bytes && shared_bytes_ <= max_bytes - other_bytes) return std::nullopt;
   return ReplayOutcome{ReplayEnd::LimitExceeded, fmt::format("max_memory_bytes={}", max_bytes)};
 }
@@ -81,7 +100,8 @@ std::optional<ReplayOutcome> ViolationMonitor::observe_syscall(int task_id) {
   sandbox_.observe_syscall(task_id, *registers);
   has_service_sent_kill_ |= is_signal_syscall(registers->orig_rax, registers->rdi);
   const std::uint64_t allocation_bytes = read_shared_allocation_bytes(task_id, *registers);
-  if (auto outcome = check_memory_limit(allocation_bytes)) return outcome;
+  if (auto outcome = allocation_bytes > 0 ? check_memory_limit(allocation_bytes) : std::nullopt)
+    return outcome;
   shared_bytes_ += round_up_to_page(allocation_bytes);
   StackUnwinder& unwinder = sandbox_.get_context().unwinder;
   if (auto check = find_failed_check(unwinder, task_id, *registers)) {
@@ -166,13 +186,15 @@ std::optional<ReplayOutcome> ViolationMonitor::observe_fault(int task_id, const 
                         .transfer = fault.transfer};
   const int number = fault.signal_number;
   const int process_id = sandbox_.get_tasks().get_tasks().at(task_id).process_id;
+  auto silent_check = find_silent_check(sandbox_.get_context().unwinder, task_id, fault.registers);
+  if (silent_check) failed_checks_by_task_[task_id] = *silent_check;
   if (fault.transfer) {
     outcome.end = ReplayEnd::BadControlTransfer;
   } else if (fault.is_from_instruction && (number == SIGTRAP || number == SIGILL)) {
     outcome.end = ReplayEnd::Trap;
     outcome.trap_address = fault.instruction_address;
     outcome.trap_code = read_task_memory(task_id, fault.instruction_address, kTrapCodeBytes);
-  } else if (number == SIGABRT && failed_checks_by_task_.contains(task_id)) {
+  } else if ((number == SIGABRT || silent_check) && failed_checks_by_task_.contains(task_id)) {
     outcome.end = ReplayEnd::HardeningAbort;
     outcome.code_location = failed_checks_by_task_.at(task_id).code_location;
   } else if (fault.is_from_instruction && has_signal_handler(task_id, number)) {
@@ -209,8 +231,8 @@ void ViolationMonitor::inspect_memory(int task_id, const Fault& fault,
   std::vector<SlotWatch>& slots = outcome.damaged_slots;
   if (outcome.end == ReplayEnd::HardeningAbort || (!slots.empty() && !slots.front().is_guess))
     return;
-  if (auto damage = find_heap_damage(task_id, ModuleMap(task_id)))
-    slots.insert(slots.begin(), std::move(*damage));
+  const std::vector<SlotWatch> damage = list_heap_damage(task_id, input_);
+  slots.insert(slots.begin(), damage.begin(), damage.end());
 }
 
 std::vector<SlotWatch> ViolationMonitor::inspect_heaps() const {
@@ -218,8 +240,8 @@ std::vector<SlotWatch> ViolationMonitor::inspect_heaps() const {
   constexpr std::size_t kMaxChunkCount = 2'000'000;
   std::vector<SlotWatch> watches;
   for (const int process_id : sandbox_.get_tasks().get_process_ids()) {
-    if (auto damage = find_heap_damage(process_id, ModuleMap(process_id), kMaxChunkCount))
-      watches.push_back(std::move(*damage));
+    std::ranges::move(list_heap_damage(process_id, input_, kMaxChunkCount),
+                      std::back_inserter(watches));
   }
   return watches;
 }

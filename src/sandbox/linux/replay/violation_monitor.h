@@ -21,7 +21,7 @@ class ViolationMonitor {
   // OutcomeOnly omits the call stacks of exec calls and the memory inspection of crashes.
   enum class Detail : std::uint8_t { Full, OutcomeOnly };
 
-  // `input` is for conditions.helper_selector.
+  // `input` is for conditions.helper_selector, and for the search for heap damage.
   explicit ViolationMonitor(Sandbox& sandbox, Detail detail = Detail::Full,
                             ReplayConditions conditions = {}, Bytes input = {})
       : sandbox_(sandbox),

@@ -1,11 +1,15 @@
 #include "sandbox/linux/spec/host_paths.h"
 
+#include <dirent.h>
 #include <elf.h>
 #include <fcntl.h>
+#include <mntent.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
+#include <climits>
 
 #include "common/text.h"
 #include "platform/clock.h"
@@ -18,37 +22,29 @@ namespace {
 namespace filesystem = std::filesystem;
 
 constexpr std::int64_t kNanosecondsPerSecond = 1'000'000'000;
-constexpr std::array kPackageDirectories = {
-    "/usr/lib/x86_64-linux-gnu", "/usr/lib", "/usr/lib64", "/usr/share", "/usr/local/lib",
-    "/usr/local/share"};
+constexpr std::array kPackageDirectories = {"/usr/lib/x86_64-linux-gnu",
+                                            "/usr/lib",
+                                            "/usr/lib64",
+                                            "/usr/libexec",
+                                            "/usr/share",
+                                            "/usr/local/lib",
+                                            "/usr/local/share"};
 constexpr std::array kSystemDirectories = {"/etc", "/lib", "/lib64", "/usr"};
-constexpr std::array kScriptAndConfigurationExtensions = {
-    ".cfg", ".cnf",        ".conf", ".config", ".ini", ".jar", ".js",   ".lua",  ".php",
-    ".pl",  ".properties", ".py",   ".rb",     ".sh",  ".tcl", ".toml", ".yaml", ".yml"};
+// The package managers of Node and Python install into these, wherever the application is.
+constexpr std::array kDependencyDirectoryNames = {"node_modules", "site-packages"};
 
 // A program in PREFIX/bin keeps its library in PREFIX/lib.
 std::vector<std::string> list_package_directories(const ReplicaSpec& spec) {
   std::vector<std::string> directories(kPackageDirectories.begin(), kPackageDirectories.end());
   for (const auto& [path, file] : spec.files) {
-    const Path parent = file.role == FileRole::Code ? Path(path).parent_path() : Path();
-    if (parent.filename() == "bin") directories.push_back(parent.parent_path() / "lib");
+    if (file.role != FileRole::Code) continue;
+    const std::string_view parent = std::string_view(path).substr(0, path.rfind('/'));
+    if (parent.ends_with("/bin")) directories.push_back(Path(parent).parent_path() / "lib");
   }
   return directories;
 }
 
 bool is_public(const Path& path) { return (read_file_metadata(path).mode & S_IROTH) != 0; }
-
-bool is_owned_and_writable(const ReplicaSpec& spec, const Path& path) {
-  struct stat status {};
-  return stat(path.c_str(), &status) == 0 && status.st_uid == spec.user_id &&
-         (status.st_mode & S_IWUSR) != 0;
-}
-
-bool mentions_configuration(const std::string& text) {
-  return std::ranges::any_of(
-      std::array{"conf", "cfg", "cnf", "settings", "defaults"},
-      [&](const char* word) { return text.find(word) != std::string::npos; });
-}
 
 }  // namespace
 
@@ -149,48 +145,14 @@ bool is_installed_file(int descriptor, std::uint32_t user_id, std::int64_t start
           is_within_any_directory(read_descriptor_path(descriptor), kSystemDirectories));
 }
 
-bool is_script_or_configuration(const Path& path) {
-  const auto& extensions = kScriptAndConfigurationExtensions;
-  return std::find(extensions.begin(), extensions.end(), path.extension()) != extensions.end();
-}
-
-bool is_data_argument(const ReplicaSpec& spec, const Path& path) {
-  return !is_public(spec.working_directory / path) && may_hold_data(spec, path);
-}
-
-bool may_hold_data(const ReplicaSpec& spec, const Path& path) {
-  constexpr std::array kDataExtensions = {".ini", ".properties", ".toml", ".yaml", ".yml"};
-  const Path absolute_path = (spec.working_directory / path).lexically_normal();
-  if (std::ranges::count(kDataExtensions, path.extension().native()) == 0 ||
-      !is_owned_and_writable(spec, absolute_path) ||
-      absolute_path.native().find("/etc/") != std::string::npos ||
-      mentions_configuration(absolute_path.parent_path().filename() / path.filename())) {
-    return false;
-  }
-  const auto is_configuration_option = [&](const std::string& previous,
-                                           const std::string& argument) {
-    const std::size_t offset = argument.find(path.filename().native());
-    if (offset == std::string::npos) return false;
-    auto words = split_argument(previous + " " + argument.substr(0, offset));
-    if (!words.empty() && words.back().ends_with('/')) {  // It may start with an option: "-c/srv/".
-      words.back().resize(words.back().starts_with('-') ? words.back().find_first_of("./") : 0);
-      if (words.back().empty()) words.pop_back();
-    }
-    const std::string option = words.empty() ? "" : words.back();
-    return option == "-c" || option == "-C" || option == "-f" || option == "--ini" ||
-           (option.starts_with('-') && mentions_configuration(option));
-  };
-  return std::ranges::adjacent_find(spec.arguments, is_configuration_option) ==
-         spec.arguments.end();
-}
-
 bool is_listed_program(const ReplicaSpec& spec, const Path& path) {
   // Comparing file names lets a search of PATH proceed to the listed directory.
-  const std::vector<std::string>& files = spec.settings.files;
-  return std::any_of(files.begin(), files.end(), [&](const Path& listed) {
+  const auto is_match = [&](const Path& listed) {
     return listed.filename() == path.filename() ||
            is_within_directory(path.native(), listed.native());
-  });
+  };
+  return std::ranges::any_of(spec.settings.files, is_match) ||
+         is_within_any_directory(path.lexically_normal().native(), spec.helper_paths);
 }
 
 std::optional<Path> find_runtime_directory(const ReplicaSpec& spec, const Path& path) {
@@ -200,64 +162,99 @@ std::optional<Path> find_runtime_directory(const ReplicaSpec& spec, const Path& 
     if (is_within_directory(parent.native(), root))
       return root / *parent.lexically_relative(root).begin();
   }
+  Path directory;
+  for (const Path& name : parent) {
+    directory /= name;
+    if (std::ranges::count(kDependencyDirectoryNames, name.native()) != 0) return directory;
+  }
   return std::nullopt;
 }
 
 std::set<std::string> find_data_paths(const Path& directory, std::uint32_t user_id,
                                       std::int64_t start_time_ns) {
-  const auto is_new_file = [&](const filesystem::directory_entry& entry) {
-    if (read_file_metadata(entry).change_time_ns < start_time_ns) return false;
-    const auto file = open_regular_file(entry);
-    return file && !is_installed_file(file->get(), user_id, start_time_ns);
-  };
   const bool is_package_public = is_public(directory);
   const bool is_package_writable = can_write_file(directory);
+  const auto is_data = [&](const Path& parent_path, int parent, const char* name,
+                           const struct stat& status) {
+    if ((is_package_public && (status.st_mode & S_IROTH) == 0) ||
+        (!is_package_writable && faccessat(parent, name, W_OK, 0) == 0))
+      return true;
+    const Duration change_time =
+        std::chrono::seconds(status.st_ctim.tv_sec) + Duration(status.st_ctim.tv_nsec);
+    if (change_time.count() < start_time_ns || !S_ISREG(status.st_mode)) return false;
+    const auto file = open_regular_file(parent_path / name);
+    return file && !is_installed_file(file->get(), user_id, start_time_ns);
+  };
+  // The C library's directories alone have over 10,000 entries, so each gets one relative look-up.
   std::set<std::string> paths;
-  std::error_code error;
-  for (filesystem::recursive_directory_iterator
-           entry(directory, filesystem::directory_options::skip_permission_denied, error),
-       end;
-       entry != end; entry.increment(error)) {
-    if (entry->is_symlink(error)) continue;
-    if ((is_package_public && !is_public(*entry)) ||
-        (!is_package_writable && can_write_file(*entry)) || is_new_file(*entry)) {
-      paths.insert(entry->path());
-      entry.disable_recursion_pending();
+  for (std::vector<std::string> pending_paths{directory}; !pending_paths.empty();) {
+    const Path parent_path = pending_paths.back();
+    pending_paths.pop_back();
+    const std::unique_ptr<DIR, int (*)(DIR*)> stream(opendir(parent_path.c_str()), closedir);
+    // NOLINTNEXTLINE(concurrency-mt-unsafe): no other thread has this stream.
+    while (const dirent* entry = stream ? readdir(stream.get()) : nullptr) {
+      const std::string_view name = entry->d_name;
+      struct stat status {};
+      if (name == "." || name == ".." || entry->d_type == DT_LNK) continue;
+      const bool has_status =
+          fstatat(dirfd(stream.get()), entry->d_name, &status, AT_SYMLINK_NOFOLLOW) == 0;
+      if (has_status && S_ISLNK(status.st_mode)) continue;
+      if (is_data(parent_path, dirfd(stream.get()), entry->d_name, status)) {
+        paths.insert(parent_path / name);
+      } else if (S_ISDIR(status.st_mode)) {
+        pending_paths.push_back(parent_path / name);
+      }
     }
   }
   return paths;
 }
 
-std::optional<std::vector<Path>> list_copied_entries(const ReplicaSpec& spec, const Path& directory,
-                                                     const std::set<std::string>& data_paths) {
+bool is_own_package(const ReplicaSpec& spec, const Path& directory) {
+  struct stat status {};
+  // Root owns the system's packages too.
+  return stat(directory.c_str(), &status) == 0 && status.st_uid == spec.user_id &&
+         (status.st_mode & S_IWUSR) != 0 &&
+         (spec.user_id != 0 || !is_within_any_directory(directory.native(), kSystemDirectories));
+}
+
+bool is_private_package(const Path& directory) {
+  return !is_public(directory) && is_public(directory.parent_path());
+}
+
+std::vector<Path> list_copied_entries(const Path& directory,
+                                      const std::set<std::string>& data_paths) {
   constexpr std::size_t kMaxEntryCount = 2048;
   constexpr std::uint64_t kMaxCopiedBytes = 8 << 20;
   constexpr std::uint64_t kMaxMountedBytes = 64 << 20;  // Such a file is copied once it is deleted.
-  if (!is_owned_and_writable(spec, directory)) return std::nullopt;
-  std::vector<Path> entries;
-  if (!is_public(directory) && is_public(directory.parent_path())) return entries;
-  // Root owns the system's packages too.
-  if (spec.user_id == 0 && is_within_any_directory(directory.native(), kPackageDirectories))
-    return std::nullopt;
+  std::vector<Path> entries = {directory};
   std::uint64_t copied_bytes = 0;
   std::uint64_t mounted_bytes = 0;
   std::error_code error;
-  for (filesystem::recursive_directory_iterator entry(directory, error), end;
-       !error && entry != end; entry.increment(error)) {
-    if (data_paths.contains(entry->path())) {
-      entry.disable_recursion_pending();
-      continue;
+  for (std::size_t index = 0; index < entries.size(); ++index) {
+    if (!filesystem::is_directory(filesystem::symlink_status(entries[index], error))) continue;
+    for (filesystem::directory_iterator entry(entries[index], error), end;
+         !error && entry != end && entries.size() < kMaxEntryCount; entry.increment(error)) {
+      if (data_paths.contains(entry->path())) continue;
+      const FileMetadata metadata = read_file_metadata(entry->path());
+      const std::uint64_t size_bytes = S_ISREG(metadata.mode) ? metadata.size_bytes : 0;
+      const bool is_mounted = size_bytes > kMaxSnapshotBytes;
+      std::uint64_t& total_bytes = is_mounted ? mounted_bytes : copied_bytes;
+      if (total_bytes + size_bytes > (is_mounted ? kMaxMountedBytes : kMaxCopiedBytes)) continue;
+      total_bytes += size_bytes;
+      entries.push_back(*entry);
     }
-    const auto file = open_regular_file(*entry);
-    const std::uint64_t size_bytes = file ? read_file_metadata(file->get()).size_bytes : 0;
-    (size_bytes <= kMaxSnapshotBytes ? copied_bytes : mounted_bytes) += size_bytes;
-    if (entries.size() == kMaxEntryCount || copied_bytes > kMaxCopiedBytes ||
-        mounted_bytes > kMaxMountedBytes) {
-      return std::nullopt;
-    }
-    entries.push_back(*entry);
   }
-  return error ? std::nullopt : std::optional(entries);
+  return entries;
+}
+
+std::vector<std::string> list_mount_points() {
+  std::vector<std::string> paths;
+  const std::unique_ptr<FILE, decltype(&endmntent)> table(setmntent("/proc/self/mounts", "re"),
+                                                          endmntent);
+  std::array<char, 4 * PATH_MAX> buffer{};
+  for (mntent entry{}; table && getmntent_r(table.get(), &entry, buffer.data(), buffer.size());)
+    paths.emplace_back(entry.mnt_dir);
+  return paths;
 }
 
 }  // namespace tocsin

@@ -5,7 +5,7 @@
 #include "platform/files.h"
 #include "sandbox/linux/spec/replica_spec.h"
 
-// Classifies the host's paths as code, configuration or data.
+// Examines the host's code and packages. file_classification.h covers the other files.
 namespace tocsin {
 
 // Larger files are held open instead of copied, so an edit in place reaches replicas.
@@ -39,14 +39,7 @@ inline constexpr std::uint64_t kMaxSnapshotBytes = std::uint64_t{1} << 20;
 // service that is root too, lies in a directory of the system's packages.
 [[nodiscard]] bool is_installed_file(int descriptor, std::uint32_t user_id,
                                      std::int64_t start_time_ns);
-// Decides by the extension.
-[[nodiscard]] bool is_script_or_configuration(const Path& path);
-// True for a file in a format such as YAML that the service owns and can write, if neither its path
-// nor its option calls it configuration.
-[[nodiscard]] bool may_hold_data(const ReplicaSpec& spec, const Path& path);
-// True if it may_hold_data, and other users cannot read it.
-[[nodiscard]] bool is_data_argument(const ReplicaSpec& spec, const Path& path);
-// True if spec.settings.files lets a replica execute `path`.
+// True if spec.settings.files or spec.helper_paths lets a replica execute `path`.
 [[nodiscard]] bool is_listed_program(const ReplicaSpec& spec, const Path& path);
 
 // Returns the directory directly below a package directory that holds the canonical `path`.
@@ -56,11 +49,14 @@ inline constexpr std::uint64_t kMaxSnapshotBytes = std::uint64_t{1} << 20;
 // that is_installed_file rejects.
 [[nodiscard]] std::set<std::string> find_data_paths(const Path& directory, std::uint32_t user_id,
                                                     std::int64_t start_time_ns);
-// A service can put data into a package directory of its own at any time, so replicas get copies of
-// its present entries. Returns those, except data_paths; a private directory among public
-// packages has none. Returns std::nullopt if the directory must be shared: it is another user's or
-// the system's package, or it is large.
-[[nodiscard]] std::optional<std::vector<Path>> list_copied_entries(
-    const ReplicaSpec& spec, const Path& directory, const std::set<std::string>& data_paths);
+// A service can put data into a package directory of its own at any time, so it is never shared.
+[[nodiscard]] bool is_own_package(const ReplicaSpec& spec, const Path& directory);
+// A private directory among public packages holds data.
+[[nodiscard]] bool is_private_package(const Path& directory);
+// Returns as many entries of a package as a replica can hold, the topmost first, without
+// data_paths.
+[[nodiscard]] std::vector<Path> list_copied_entries(const Path& directory,
+                                                    const std::set<std::string>& data_paths);
+[[nodiscard]] std::vector<std::string> list_mount_points();
 
 }  // namespace tocsin

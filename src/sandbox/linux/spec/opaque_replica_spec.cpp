@@ -1,9 +1,12 @@
 #include "sandbox/opaque_replica_spec.h"
 
+#include <sys/stat.h>
+
 #include <nlohmann/json.hpp>
 
 #include "platform/linux/io/open_file.h"
 #include "sandbox/library_search.h"
+#include "sandbox/linux/spec/file_classification.h"
 #include "sandbox/linux/spec/host_paths.h"
 #include "sandbox/linux/spec/spec_encoding.h"
 
@@ -15,7 +18,6 @@ std::pair<Bytes, std::vector<FileMetadata>> describe_replicas(ReplicaSpec spec) 
   spec.unlisted_files.clear();
   spec.absent_paths.clear();
   spec.consulted_paths.clear();
-  spec.start_back_ends.clear();
   spec.settings.requested_libraries.clear();
   std::vector<int> descriptors;
   Bytes encoding = encode_replica_spec(spec, descriptors).SerializeAsString();
@@ -33,6 +35,12 @@ bool may_be_library(const Path& path) {
          has_library_name(path);
 }
 
+bool is_public_script(const Path& path) {
+  const unsigned mode = read_file_metadata(path).mode;
+  return path.is_absolute() && has_code_name(path) && !has_library_name(path) && S_ISREG(mode) &&
+         !is_optional_file(path) && is_world_readable(path, mode);
+}
+
 // A directory that the service lists may hold its clients' uploads.
 bool is_private_data(const Path& path) {
   const unsigned mode = read_file_metadata(path).mode;
@@ -45,6 +53,7 @@ std::vector<std::string> select_libraries(const std::vector<std::string>& paths)
   std::vector<std::string> libraries;
   std::set<std::string> readable_names;
   for (const std::string& path : paths) {
+    if (is_public_script(path)) libraries.push_back(path);
     if (readable_names.contains(Path(path).filename()) || !may_be_library(path)) continue;
     libraries.push_back(path);
     if (can_access_file(path, /*must_be_executable=*/false))
@@ -60,6 +69,20 @@ std::vector<std::string> select_libraries(const std::vector<std::string>& paths)
 
 bool OpaqueReplicaSpec::is_equivalent(const OpaqueReplicaSpec& other) const {
   return describe_replicas(*this) == describe_replicas(other);
+}
+
+bool OpaqueReplicaSpec::extends_build(const OpaqueReplicaSpec& earlier) const {
+  const auto describe_earlier_part = [&earlier](const ReplicaSpec& spec) {
+    ReplicaSpec part{.arguments = spec.arguments};
+    for (const auto& [path, file] : spec.files) {
+      if (file.role == FileRole::Configuration ||
+          (file.role == FileRole::Code && earlier.spec_->files.contains(path)))
+        part.files.emplace(path, file);
+    }
+    return describe_replicas(std::move(part));
+  };
+  return spec_->files.size() > earlier.spec_->files.size() &&
+         describe_earlier_part(*spec_) == describe_earlier_part(*earlier.spec_);
 }
 
 OpaqueReplicaSpec::OpaqueReplicaSpec() : OpaqueReplicaSpec(ReplicaSpec()) {}

@@ -19,9 +19,6 @@ namespace tocsin {
 // The same, or the directory that getdents64 lists.
 [[nodiscard]] std::optional<Path> read_consulted_path(int task_id, const Registers& registers);
 
-// For connect, sendto and sendmsg: ADDRESS:PORT, or @NAME for the connect of an abstract socket.
-[[nodiscard]] std::optional<std::string> read_destination(int task_id, const Registers& registers);
-
 // Returns 0 unless the syscall is open, openat or creat.
 [[nodiscard]] std::uint64_t get_open_flags(const Registers& registers);
 
@@ -35,6 +32,17 @@ enum class AccessKind : std::uint8_t {
   EnterDirectory,
   Execute,
 };
+
+struct PathAccess {
+  Path path;  // Absolute.
+  AccessKind kind = AccessKind::Lookup;
+  int error_number = 0;  // 0 if the call succeeded.
+
+  auto operator<=>(const PathAccess&) const = default;  // NOLINT(modernize-use-nullptr)
+};
+
+// At the exit of a syscall. Paths of the kernel's file systems are omitted.
+[[nodiscard]] std::optional<PathAccess> read_path_access(int task_id, const Registers& registers);
 
 // For a syscall that has a path argument.
 [[nodiscard]] AccessKind get_access_kind(const Registers& registers);

@@ -31,8 +31,7 @@ ProgramInvocation expand_command(const ReplicaSpec& spec, std::uint16_t port) {
 }
 
 std::vector<PrivateListener> list_replica_listeners(const ReplicaSpec& spec) {
-  std::vector<PrivateListener> listeners = {
-      {spec.protocol, spec.port, spec.settings.tls.has_value()}};
+  std::vector<PrivateListener> listeners = {{spec.protocol, spec.port, spec.settings.uses_tls()}};
   for (PrivateListener listener : spec.settings.extra_listeners) {
     if (listener.port == 0) listener.port = spec.port;
     listeners.push_back(listener);

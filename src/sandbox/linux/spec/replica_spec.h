@@ -43,6 +43,27 @@ struct ReplicaFile {
   // Who can read a private file on the host. The group is 0 unless its mode bit is set.
   std::uint32_t owner_id = 0;
   std::uint32_t reader_group_id = 0;
+  std::uint64_t sparse_size_bytes = 0;  // Zeros extend a Seed file's content to this size.
+};
+
+// A file of the service's data. A replica reads zeros instead of its content.
+struct DataFile {
+  unsigned mode = 0;  // The permission bits.
+  std::uint64_t size_bytes = 0;
+};
+
+struct FileOwner {
+  std::uint32_t user_id = 0;
+  std::uint32_t group_id = 0;
+};
+
+// A listening socket that the service manager passes to the service; see sd_listen_fds(3).
+struct ActivatedSocket {
+  int type = 0;   // SOCK_STREAM or another of its kind.
+  Bytes address;  // The result of getsockname.
+  bool is_ipv6_only = false;
+
+  bool operator==(const ActivatedSocket&) const = default;
 };
 
 // Everything needed to start replicas of one build of a service. Copies share the open files.
@@ -58,6 +79,7 @@ struct ReplicaSpec {
 
   // The replica's file system. All keys are absolute paths whose directories are not symlinks.
   std::map<std::string, ReplicaFile> files;
+  std::map<std::string, DataFile> data_files;  // None is in `files` or a runtime directory.
   std::map<std::string, std::string> symlinks;
   std::set<std::string> scratch_directories;
   // The permission bits of directories that exist, whether or not they hold a file of the spec.
@@ -66,15 +88,25 @@ struct ReplicaSpec {
   std::set<std::string> runtime_directories;
   // Files and directories in them that are the service's data. Only `files` shows through these.
   std::set<std::string> hidden_paths;
+  // Seed files and their directories that stand in for state, unless the settings name them.
+  std::set<std::string> substituted_paths;
+  // The service's own programs and their directories. A replay runs them like listed ones.
+  std::set<std::string> helper_paths;
+  // The service has another root directory than the agent, which so cannot tell what a replica
+  // lacks.
+  bool has_own_root = false;
+  bool requires_client_certificate = false;  // A TLS listener ends a handshake without one.
+  // Not empty if the start checks who owns its files; see OwnerEmulation.
+  std::map<std::string, FileOwner> emulated_owners;
+  std::vector<ActivatedSocket> activated_sockets;  // From descriptor 3 on.
   // True in a confined pool owner, whose runtime directories are overlays already. Not encoded.
   bool has_runtime_overlays = false;
-  // Files that the live service read while starting and that replicas lack; for error messages.
+  // The data files that the start reads. Replicas lack them.
   std::set<std::string> unlisted_files;
   // Paths at which calls of the live service failed while it started; for error messages.
   std::set<std::string> absent_paths;
   // What else the start has consulted; see start_gaps.h.
   std::set<std::string> consulted_paths;
-  std::set<std::string> start_back_ends;
   // If not empty, the reason why the spec is incomplete. No pool is created from it.
   std::string setup_error;
 

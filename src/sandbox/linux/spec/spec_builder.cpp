@@ -2,10 +2,10 @@
 
 #include <sys/stat.h>
 
-#include <array>
 #include <deque>
 
 #include "sandbox/linux/confinement/replica_root.h"
+#include "sandbox/linux/spec/file_classification.h"
 #include "sandbox/linux/spec/host_paths.h"
 
 namespace tocsin {
@@ -13,10 +13,8 @@ namespace {
 
 namespace filesystem = std::filesystem;
 
-constexpr std::size_t kMaxUnlistedFileCount = 8;
 constexpr std::size_t kMaxAbsentPathCount = 2048;
 constexpr int kMaxSymlinkCount = 40;
-constexpr std::array kStateDirectories = {"/var/cache", "/var/lib", "/var/log", "/var/spool"};
 
 }  // namespace
 
@@ -80,6 +78,7 @@ Result<> ReplicaSpecBuilder::insert_file(const Path& destination, FileDescriptor
   }
   spec_.files[destination] = std::move(entry);
   spec_.unlisted_files.erase(destination);
+  spec_.data_files.erase(destination);
   if (role != FileRole::Seed) source_metadata_[destination] = metadata;
   // A new file in a directory of /etc may be one that the service includes.
   if (role == FileRole::Support) {
@@ -90,6 +89,10 @@ Result<> ReplicaSpecBuilder::insert_file(const Path& destination, FileDescriptor
 
 bool ReplicaSpecBuilder::is_installed(int descriptor) const {
   return is_installed_file(descriptor, spec_.user_id, installation_time_ns_);
+}
+
+bool ReplicaSpecBuilder::is_deployed(int descriptor) const {
+  return is_installed_file(descriptor, spec_.user_id, deployment_time_ns_);
 }
 
 bool ReplicaSpecBuilder::is_current(bool keeps_data_files) const {
@@ -196,71 +199,8 @@ Result<> ReplicaSpecBuilder::add_file(const Path& path, FileRole role) {
   return add_open_file(path, std::move(file), role);
 }
 
-bool ReplicaSpecBuilder::insert_runtime_directory(const Path& directory) {
-  for (const std::string& private_path : private_paths_) {
-    if (is_within_directory(private_path, directory.native())) return false;
-  }
-  if (spec_.runtime_directories.contains(directory) || copied_directories_.contains(directory))
-    return true;
-  const std::set<std::string> data_paths =
-      find_data_paths(directory, spec_.user_id, installation_time_ns_);
-  const auto entries = list_copied_entries(spec_, directory, data_paths);
-  if (!entries ||
-      (!entries->empty() && spec_.files.size() + entries->size() > kMaxReplicaFileCount / 2)) {
-    spec_.runtime_directories.insert(directory);
-    spec_.hidden_paths.insert(data_paths.begin(), data_paths.end());
-    return true;
-  }
-  copied_directories_.insert(directory);
-  for (const Path& entry : *entries) {
-    add_empty_directory(entry);
-    if (!is_hidden_path(spec_, entry) &&
-        is_within_directory(add_symlinks(entry).native(), directory.native())) {
-      std::ignore = add_file(entry, FileRole::Support);
-    }
-  }
-  return true;
-}
-
-bool ReplicaSpecBuilder::add_runtime_directory(const Path& path) {
-  std::error_code error;
-  const Path canonical_path = filesystem::weakly_canonical(spec_.working_directory / path, error);
-  const std::optional<Path> directory = find_runtime_directory(spec_, canonical_path);
-  if (!directory || !insert_runtime_directory(*directory)) return false;
-  add_symlinks(path);
-  const bool is_visible = copied_directories_.contains(*directory)
-                              ? spec_.files.contains(canonical_path)
-                              : !is_hidden_path(spec_, canonical_path);
-  return is_visible || (is_script_or_configuration(path) && add_file(path, FileRole::Support));
-}
-
-Result<> ReplicaSpecBuilder::add_read_file(const Path& path, FileDescriptor file) {
-  if (is_elf_file(file.get())) {
-    add_symlinks(path);  // add_library adds the file if it is mapped.
-  } else if (is_public_system_file(path, file.get())) {
-    return add_open_file(path, std::move(file), FileRole::Support);
-  } else if (!add_runtime_directory(path)) {
-    add_unlisted_file(read_descriptor_path(file.get()));
-  }
-  return {};
-}
-
-void ReplicaSpecBuilder::add_written_file(const Path& path, bool keeps_content) {
-  add_scratch_directory(path.parent_path());
-  std::error_code error;
-  const Path canonical_path = filesystem::weakly_canonical(spec_.working_directory / path, error);
-  const bool is_in_package = find_runtime_directory(spec_, canonical_path).has_value();
-  const auto file = spec_.files.find(canonical_path);
-  const bool is_removed = file != spec_.files.end() && !unlisted_roles_.contains(canonical_path) &&
-                          (file->second.role == FileRole::Configuration
-                               ? keeps_content
-                               : file->second.role == FileRole::Support && is_in_package);
-  if (is_removed) {
-    copied_bytes_ -= file->second.content.size();
-    spec_.files.erase(file);
-    source_metadata_.erase(canonical_path);
-  }
-  if (is_removed || is_in_package) spec_.hidden_paths.insert(canonical_path);
+bool ReplicaSpecBuilder::is_private_path(const Path& path) const {
+  return is_within_any_directory(path.native(), private_paths_);
 }
 
 void ReplicaSpecBuilder::add_scratch_directory(const Path& path) {
@@ -283,8 +223,7 @@ void ReplicaSpecBuilder::add_empty_directory(const Path& path) {
   if (spec_.directory_modes.contains(path) || !S_ISDIR(read_file_metadata(path).mode)) return;
   const Path directory = add_symlinks(path);
   add_directory_mode(directory, directory);
-  if (is_within_any_directory(directory.parent_path().native(), kStateDirectories))
-    add_scratch_directory(directory);
+  if (is_in_state_directory(directory)) add_scratch_directory(directory);
 }
 
 void ReplicaSpecBuilder::add_absent_path(const Path& path) {
@@ -292,12 +231,12 @@ void ReplicaSpecBuilder::add_absent_path(const Path& path) {
 }
 
 void ReplicaSpecBuilder::add_start_gap(const ReplicaGap& gap) {
-  auto& names = gap.kind == ResourceKind::File ? spec_.consulted_paths : spec_.start_back_ends;
-  if (names.size() < kMaxAbsentPathCount) names.insert(gap.name);
+  if (spec_.consulted_paths.size() < kMaxAbsentPathCount) spec_.consulted_paths.insert(gap.name);
 }
 
 void ReplicaSpecBuilder::add_unlisted_file(const Path& path) {
-  if (spec_.unlisted_files.size() < kMaxUnlistedFileCount && !spec_.files.contains(path)) {
+  if (spec_.unlisted_files.size() < kMaxAbsentPathCount && !spec_.files.contains(path) &&
+      !is_optional_file(path)) {
     spec_.unlisted_files.insert(path);
   }
 }

@@ -8,6 +8,7 @@
 #include "common/text.h"
 #include "sandbox/linux/binary/elf_file.h"
 #include "sandbox/linux/confinement/replica_root.h"
+#include "sandbox/linux/spec/file_classification.h"
 #include "sandbox/linux/spec/host_paths.h"
 #include "sandbox/linux/spec/library_listing.h"
 #include "sandbox/linux/spec/spec_builder.h"
@@ -116,7 +117,7 @@ Result<> ReplicaSpecBuilder::add_file_with_dependencies(const Path& path) {
 void ReplicaSpecBuilder::add_requested_library(const Path& path) {
   const auto add_new_library = [this](const Path& library) {
     auto file = open_regular_file(library);
-    if (!file || !is_shared_library(file->get()) || !is_installed(file->get())) return false;
+    if (!file || !is_shared_library(file->get()) || !is_deployed(file->get())) return false;
     const Path canonical_path = read_descriptor_path(file->get());
     if (is_within_any_directory(canonical_path.native(), private_paths_)) return false;
     // An upload of an earlier run often shows by its mode: only the service's user can read it.
@@ -129,7 +130,14 @@ void ReplicaSpecBuilder::add_requested_library(const Path& path) {
     add_runtime_directory(library);
     return add_open_file(library, std::move(*file), FileRole::Code).has_value();
   };
-  if (!add_new_library(path)) return;
+  if (auto file = open_regular_file(path);
+      file && has_code_name(path) && !is_elf_file(file->get())) {
+    if (!add_runtime_directory(path) && is_deployed(file->get()) &&
+        is_program_text(spec_, read_descriptor_path(file->get()), file->get()))
+      std::ignore = add_open_file(path, std::move(*file), FileRole::Support);
+    return;
+  }
+  if (!add_new_library(path) || spec_.has_own_root) return;
   // A dependency that only the service can locate is requested after the next replay.
   for (const Path& library :
        list_libraries(path, kSystemLoader, spec_.settings.limits.startup_timeout)
@@ -140,6 +148,8 @@ void ReplicaSpecBuilder::add_requested_library(const Path& path) {
 }
 
 Result<> ReplicaSpecBuilder::add_libraries(const Path& path, const std::string& loader) {
+  // A container's loader must run only in a sandbox, whose start then shows the libraries.
+  if (spec_.has_own_root) return add_file(loader, FileRole::Code);
   TOCSIN_ASSIGN_OR_RETURN(libraries,
                           list_libraries(path, loader, spec_.settings.limits.startup_timeout));
   for (const Path& library : libraries) TOCSIN_RETURN_IF_ERROR(add_file(library, FileRole::Code));

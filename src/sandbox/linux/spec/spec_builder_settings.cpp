@@ -1,6 +1,7 @@
 // The members of ReplicaSpecBuilder that apply the operator's settings and the service's arguments.
 
 #include "sandbox/linux/confinement/replica_root.h"
+#include "sandbox/linux/spec/file_classification.h"
 #include "sandbox/linux/spec/host_paths.h"
 #include "sandbox/linux/spec/spec_builder.h"
 
@@ -47,11 +48,11 @@ Result<> ReplicaSpecBuilder::add_argument_path(const Path& path) {
   if (const auto file = open_regular_file(absolute_path);
       file && !is_within_any_directory(read_descriptor_path(file->get()), private_paths_)) {
     const Path canonical_path = read_descriptor_path(file->get());
-    const bool is_data =
-        is_data_argument(spec_, path) || (spec_.hidden_paths.contains(canonical_path) &&
-                                          !find_runtime_directory(spec_, canonical_path));
-    if (is_elf_file(file->get()) || read_open_file(file->get(), 0, 2) == "#!" ||
-        (is_script_or_configuration(path) && !is_data)) {
+    const bool is_written = spec_.hidden_paths.contains(canonical_path) &&
+                            !find_runtime_directory(spec_, canonical_path);
+    if (is_elf_file(file->get()) ||
+        (!is_written &&
+         classify_start_file(spec_, canonical_path, file->get()) == FileRole::Configuration)) {
       return add_file_with_dependencies(absolute_path);
     }
   }
@@ -66,7 +67,11 @@ Result<> ReplicaSpecBuilder::add_argument_path(const Path& path) {
 Result<> ReplicaSpecBuilder::add_listed_path(const Path& path) {
   TOCSIN_ASSIGN_OR_RETURN(files, list_regular_files(path));
   add_empty_directory(path);
-  for (const Path& file : files) TOCSIN_RETURN_IF_ERROR(add_file_with_dependencies(file));
+  for (const Path& file : files) {
+    // A package's directory can hold a file that only root may read, as /usr/libexec/samba does.
+    if (file == spec_.working_directory / path || open_regular_file(file))
+      TOCSIN_RETURN_IF_ERROR(add_file_with_dependencies(file));
+  }
   return {};
 }
 
@@ -109,19 +114,32 @@ Result<> ReplicaSpecBuilder::add_seed_data(const SeedData& seed) {
 }
 
 Result<> ReplicaSpecBuilder::add_configured_paths() {
+  add_standard_paths();
+  TOCSIN_RETURN_IF_ERROR(add_argument_paths());
+  return add_paths_of_settings();
+}
+
+void ReplicaSpecBuilder::add_standard_paths() {
   for (const char* directory :
        {"/tmp", "/var/tmp", "/var/log", "/run", "/var/run", "/dev/shm", "."}) {
     add_scratch_directory(directory);
   }
   add_libc_runtime_files();
-  for (const std::string& directory : spec_.settings.scratch_directories) {
-    add_scratch_directory(directory);
-  }
+}
+
+Result<> ReplicaSpecBuilder::add_argument_paths() {
   for (std::size_t index = 1; index < spec_.arguments.size(); ++index) {
     TOCSIN_RETURN_IF_ERROR(add_argument_path(spec_.arguments[index]));
     for (const std::string& word : split_argument(spec_.arguments[index])) {
       TOCSIN_RETURN_IF_ERROR(add_argument_path(word));
     }
+  }
+  return {};
+}
+
+Result<> ReplicaSpecBuilder::add_paths_of_settings() {
+  for (const std::string& directory : spec_.settings.scratch_directories) {
+    add_scratch_directory(directory);
   }
   for (const std::string& listed_path : spec_.settings.files) {
     is_adding_listed_files_ = true;

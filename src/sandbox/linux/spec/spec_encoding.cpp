@@ -24,6 +24,9 @@ Result<> validate_paths(const ReplicaSpec& spec) {
   for (const auto& [path, file] : spec.files) {
     TOCSIN_RETURN_IF_ERROR(validate_path(spec, path, false));
   }
+  for (const auto& [path, file] : spec.data_files) {
+    TOCSIN_RETURN_IF_ERROR(validate_path(spec, path, false));
+  }
   for (const auto& [path, mode] : spec.directory_modes) {
     TOCSIN_RETURN_IF_ERROR(validate_path(spec, path, false));
   }
@@ -62,8 +65,31 @@ sandbox_wire::Spec encode_replica_spec(const ReplicaSpec& spec, std::vector<int>
     entry.set_owner_id(file.owner_id);
     entry.set_reader_group_id(file.reader_group_id);
     entry.set_content(file.content);
+    entry.set_sparse_size_bytes(file.sparse_size_bytes);
     if (file.descriptor) descriptors.push_back(file.descriptor->get());
   }
+  for (const auto& [path, file] : spec.data_files) {
+    sandbox_wire::DataFile& entry = *message.add_data_files();
+    entry.set_path(path);
+    entry.set_mode(file.mode);
+    entry.set_size_bytes(file.size_bytes);
+  }
+  for (const ActivatedSocket& socket : spec.activated_sockets) {
+    sandbox_wire::ActivatedSocket& entry = *message.add_activated_sockets();
+    entry.set_type(socket.type);
+    entry.set_address(socket.address);
+    entry.set_is_ipv6_only(socket.is_ipv6_only);
+  }
+  for (const auto& [path, owner] : spec.emulated_owners) {
+    sandbox_wire::FileOwner& entry = *message.add_emulated_owners();
+    entry.set_path(path);
+    entry.set_user_id(owner.user_id);
+    entry.set_group_id(owner.group_id);
+  }
+  message.set_has_own_root(spec.has_own_root);
+  message.set_requires_client_certificate(spec.requires_client_certificate);
+  encode_strings(spec.substituted_paths, message.mutable_substituted_paths());
+  encode_strings(spec.helper_paths, message.mutable_helper_paths());
   for (const auto& [path, target] : spec.symlinks)
     encode_pair(path, target, message.add_symlinks());
   encode_strings(spec.scratch_directories, message.mutable_scratch_directories());
@@ -72,7 +98,6 @@ sandbox_wire::Spec encode_replica_spec(const ReplicaSpec& spec, std::vector<int>
   encode_strings(spec.unlisted_files, message.mutable_unlisted_files());
   encode_strings(spec.absent_paths, message.mutable_absent_paths());
   encode_strings(spec.consulted_paths, message.mutable_consulted_paths());
-  encode_strings(spec.start_back_ends, message.mutable_start_back_ends());
   for (const auto& [path, mode] : spec.directory_modes) {
     sandbox_wire::Directory& entry = *message.add_directories();
     entry.set_path(path);
@@ -103,7 +128,16 @@ Result<ReplicaSpec> decode_replica_spec(const sandbox_wire::Spec& message,
   decode_strings(message.hidden_paths(), spec.hidden_paths);
   decode_strings(message.absent_paths(), spec.absent_paths);
   decode_strings(message.consulted_paths(), spec.consulted_paths);
-  decode_strings(message.start_back_ends(), spec.start_back_ends);
+  for (const auto& entry : message.activated_sockets())
+    spec.activated_sockets.push_back({entry.type(), entry.address(), entry.is_ipv6_only()});
+  for (const auto& entry : message.emulated_owners())
+    spec.emulated_owners[entry.path()] = {entry.user_id(), entry.group_id()};
+  spec.has_own_root = message.has_own_root();
+  spec.requires_client_certificate = message.requires_client_certificate();
+  decode_strings(message.substituted_paths(), spec.substituted_paths);
+  decode_strings(message.helper_paths(), spec.helper_paths);
+  for (const auto& entry : message.data_files())
+    spec.data_files[entry.path()] = {entry.mode(), entry.size_bytes()};
   for (const auto& entry : message.directories()) spec.directory_modes[entry.path()] = entry.mode();
   decode_strings(message.unlisted_files(), spec.unlisted_files);
   for (const auto& link : message.symlinks()) spec.symlinks[link.source()] = link.destination();
@@ -122,7 +156,8 @@ Result<ReplicaSpec> decode_replica_spec(const sandbox_wire::Spec& message,
         entry.content(),
         entry.is_private(),
         entry.owner_id(),
-        entry.reader_group_id()};
+        entry.reader_group_id(),
+        entry.sparse_size_bytes()};
   }
   TOCSIN_RETURN_IF_ERROR(validate_paths(spec));
   return spec;

@@ -10,16 +10,16 @@
 namespace tocsin {
 
 // At the exit of a syscall of the live start or of a replica's. The caller must see the host's
-// files. Returns the TCP server that the call connects to, or the host's data that it looks up,
+// files. Returns the host's data that the call looks up,
 // lists or opens for update. ReplicaSpec::unlisted_files has the files that are opened read-only.
 [[nodiscard]] std::optional<ReplicaGap> read_start_gap(const ReplicaSpec& spec, int task_id,
                                                        const Registers& registers);
 
-// These return the first recorded gap that the complete `spec` does not fill.
-[[nodiscard]] std::optional<ReplicaGap> find_start_file_gap(const ReplicaSpec& spec);
-[[nodiscard]] std::optional<ReplicaGap> find_start_back_end_gap(const ReplicaSpec& spec);
+// True if a replica reads something else than the host's content from the file at the canonical
+// `path`: zeros, or the state of an initialiser. Throwaway keys and seed data do not count.
+[[nodiscard]] bool is_substitute_path(const ReplicaSpec& spec, const Path& path);
 
-// `destination` is a result of read_destination.
-[[nodiscard]] bool has_stub(const ReplicaSpec& spec, const std::string& destination);
+// Returns the first recorded gap that the complete `spec` does not fill.
+[[nodiscard]] std::optional<ReplicaGap> find_start_file_gap(const ReplicaSpec& spec);
 
 }  // namespace tocsin

@@ -9,6 +9,7 @@
 #include "platform/clock.h"
 #include "platform/linux/io/open_file.h"
 #include "platform/linux/process/procfs.h"
+#include "sandbox/linux/confinement/notification_sink.h"
 #include "sandbox/linux/confinement/replica_root.h"
 #include "sandbox/linux/confinement/sandbox.h"
 #include "sandbox/linux/confinement/syscall_policy.h"
@@ -30,14 +31,6 @@ Result<FileDescriptor> open_extracted_library(const ReplicaSpec& spec, int task_
     return make_error("path={} is installed", path);
   }
   return open_regular_file(fmt::format("/proc/{}/{}", task_id, link_name));
-}
-
-std::optional<PathAccess> read_path_access(int task_id, const Registers& registers) {
-  const std::optional<Path> path = read_path_argument(task_id, registers);
-  if (!path || is_kernel_path(path->lexically_normal())) return std::nullopt;
-  const auto result = static_cast<std::int64_t>(registers.rax);
-  return PathAccess{*path, get_access_kind(registers), result < 0 ? static_cast<int>(-result) : 0,
-                    registers.orig_rax == SYS_openat && (registers.rdx & O_PATH) != 0};
 }
 
 }  // namespace
@@ -71,7 +64,10 @@ Result<ProbedStart> probe_replica_start(const ReplicaSpec& spec, Duration stall_
   TOCSIN_RETURN_IF_ERROR(sandbox->start_replica());
   pollfd no_descriptor{-1, 0, 0};
   while (sandbox->advance_state() && get_current_time() < access_time + stall_timeout) {
-    if (sandbox->get_state() != Sandbox::State::Starting) return start;
+    start.is_ready = sandbox->get_state() != Sandbox::State::Starting;
+    start.has_announced_readiness =
+        has_announced_readiness(sandbox->get_tasks().get_init_process_id());
+    if (start.is_ready) return start;
     context.wait_for_activity(no_descriptor,
                               std::min(sandbox->get_advance_timeout(), stall_timeout));
   }
@@ -83,6 +79,26 @@ Result<ProbedStart> probe_replica_start(const ReplicaSpec& spec, Duration stall_
       start.open_listeners.push_back(listener);
   }
   return start;
+}
+
+Result<> run_confined_command(const ReplicaSpec& spec,
+                              const std::function<Result<>(const Path& root)>& read_result) {
+  TOCSIN_ASSIGN_OR_RETURN(policy, compile_replica_policy(spec.user_id == 0));
+  SandboxContext context{spec, std::move(policy), {}, SignalReceiver({SIGCHLD}), {}};
+  TOCSIN_ASSIGN_OR_RETURN(sandbox, Sandbox::create(context));
+  TOCSIN_RETURN_IF_ERROR(sandbox->start_replica());
+  pollfd no_descriptor{-1, 0, 0};
+  Result<> status;
+  while ((status = sandbox->advance_state())) {
+    if (sandbox->get_state() != Sandbox::State::Starting)
+      return make_error("program={} waits for input", spec.program);
+    context.wait_for_activity(no_descriptor, sandbox->get_advance_timeout());
+  }
+  const TaskEvent& termination = sandbox->get_last_termination();
+  const TaskTable& tasks = sandbox->get_tasks();
+  if (!tasks.get_tasks().empty() || termination.task_id == 0 || get_exit_status(termination) != 0)
+    return status;
+  return read_result(fmt::format("/proc/{}/root", tasks.get_init_process_id()));
 }
 
 }  // namespace tocsin

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "sandbox/linux/spec/path_arguments.h"
@@ -8,19 +9,12 @@
 
 namespace tocsin {
 
-struct PathAccess {
-  Path path;  // Absolute.
-  AccessKind kind = AccessKind::Lookup;
-  int error_number = 0;       // 0 if the call succeeded.
-  bool is_path_only = false;  // An open with O_PATH, which cannot list a directory.
-
-  auto operator<=>(const PathAccess&) const = default;  // NOLINT(modernize-use-nullptr)
-};
-
 struct ProbedStart {
   std::vector<PathAccess> accesses;                 // Distinct, in the order of the calls.
   std::vector<FileDescriptor> extracted_libraries;  // Those that it wrote and then mapped as code.
   std::vector<ReplicaGap> gaps;                     // Distinct; see read_start_gap.
+  bool is_ready = false;                            // It waits for input on every listener.
+  bool has_announced_readiness = false;             // With sd_notify.
   bool has_stalled = false;                         // It ran on without becoming ready.
   // If it has stalled with every task blocked: the listeners that it had opened.
   std::vector<PrivateListener> open_listeners;
@@ -31,5 +25,10 @@ struct ProbedStart {
 // must be single-threaded and have no other child.
 [[nodiscard]] Result<ProbedStart> probe_replica_start(const ReplicaSpec& spec,
                                                       Duration stall_timeout);
+
+// Runs the spec's command in a sandbox until it ends. If its status is 0, passes the sandbox's root
+// directory to read_result. The caller meets the requirements of probe_replica_start.
+[[nodiscard]] Result<> run_confined_command(
+    const ReplicaSpec& spec, const std::function<Result<>(const Path& root)>& read_result);
 
 }  // namespace tocsin

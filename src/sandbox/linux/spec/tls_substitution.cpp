@@ -1,5 +1,6 @@
 #include "sandbox/linux/spec/tls_substitution.h"
 
+#include "sandbox/linux/spec/key_substitution.h"
 #include "sandbox/linux/spec/spec_builder.h"
 
 namespace tocsin {
@@ -11,10 +12,7 @@ void replace_content(ReplicaFile& file, const Bytes& content) {
   file.content = content;
 }
 
-}  // namespace
-
-ReplicaSpec substitute_tls_files(ReplicaSpec spec, std::set<Bytes>* known_keys) {
-  if (!spec.settings.tls) return spec;
+ReplicaSpec substitute_configured_files(ReplicaSpec spec, std::set<Bytes>* known_keys) {
   const TlsFiles files = *spec.settings.tls;
   ReplicaSpecBuilder builder(std::move(spec));
   // This records their modes. Files that the caller cannot read are substituted all the same.
@@ -42,6 +40,14 @@ ReplicaSpec substitute_tls_files(ReplicaSpec spec, std::set<Bytes>* known_keys) 
     if (const auto content = substitute_former_identity(files, file.content))
       replace_content(file, *content);
   }
+  return spec;
+}
+
+}  // namespace
+
+ReplicaSpec substitute_tls_files(ReplicaSpec spec, std::set<Bytes>* known_keys) {
+  if (spec.settings.tls) spec = substitute_configured_files(std::move(spec), known_keys);
+  substitute_private_keys(spec);
   return spec;
 }
 

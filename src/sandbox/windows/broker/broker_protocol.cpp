@@ -57,6 +57,12 @@ Result<Value> receive_reply(int channel) {
 
 }  // namespace
 
+std::string make_package_name(const Path& staging_directory, std::size_t index) {
+  const std::string text =
+      fmt::format("{}|{}", staging_directory.lexically_normal().string(), index);
+  return "tocsin.replica." + compute_sha256(text).to_hex().substr(0, 32);
+}
+
 Result<> BrokerServer::serve_worker(BrokerSetup setup) {
   // A failure means that the worker has ended, which the next receive reports.
   std::ignore = send_message(channel_, std::exchange(setup.payload, {}));
@@ -82,10 +88,7 @@ Result<ContainerGrant> BrokerServer::open_container(const std::string& staging_d
     return make_error("the worker has max_container_count={} containers", kMaxContainerCount);
   std::uint16_t index = 0;
   while (containers_.contains(index)) ++index;
-  // The name repeats, so that the profiles of killed workers do not accumulate.
-  const std::string name =
-      "tocsin.replica." +
-      compute_sha256(fmt::format("{}|{}", staging_directory, index)).to_hex().substr(0, 32);
+  const std::string name = make_package_name(staging_directory, index);
   TOCSIN_ASSIGN_OR_RETURN(resources, make_container_(name, ports));
   return ContainerGrant{index, name, (containers_[index] = std::move(resources)).desktop_name};
 }

@@ -33,6 +33,9 @@ struct ContainerGrant {
   std::string desktop_name;  // For STARTUPINFO.
 };
 
+// The name repeats, so that the profiles of killed workers do not accumulate.
+[[nodiscard]] std::string make_package_name(const Path& staging_directory, std::size_t index);
+
 struct ContainerResources {
   std::string desktop_name;
   std::vector<std::shared_ptr<void>> handles;

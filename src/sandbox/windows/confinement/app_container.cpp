@@ -12,16 +12,11 @@ using CreateProfile = HRESULT WINAPI(PCWSTR, PCWSTR, PCWSTR, PSID_AND_ATTRIBUTES
 using DeleteProfile = HRESULT WINAPI(PCWSTR);
 using DeriveCapabilitySids = BOOL WINAPI(LPCWSTR, PSID**, DWORD*, PSID**, DWORD*);
 
-void delete_profile(const std::wstring& name) {
-  if (auto* function = find_system_function<DeleteProfile>(L"userenv", "DeleteAppContainerProfile"))
-    function(name.c_str());
-}
-
 // Returns the package SID. A previous profile's directory and registry key are deleted.
 Result<std::string> create_profile(const std::wstring& name) {
   auto* function = find_system_function<CreateProfile>(L"userenv", "CreateAppContainerProfile");
   if (function == nullptr) return make_error("this system has no AppContainers");
-  delete_profile(name);
+  delete_container_profile(to_utf8(name));
   PSID sid = nullptr;
   if (const HRESULT code = function(name.c_str(), name.c_str(), name.c_str(), nullptr, 0, &sid);
       FAILED(code))
@@ -63,7 +58,7 @@ class AppContainer final : public Confinement {
   explicit AppContainer(std::shared_ptr<BrokerClient> broker) : broker_(std::move(broker)) {}
   ~AppContainer() override {
     if (!grant_) return;
-    delete_profile(to_utf16(grant_->package_name));
+    delete_container_profile(grant_->package_name);
     broker_->close_container(grant_->index);
   }
 
@@ -155,6 +150,11 @@ class AppContainer final : public Confinement {
 
 std::unique_ptr<Confinement> make_app_container(std::shared_ptr<BrokerClient> broker) {
   return std::make_unique<AppContainer>(std::move(broker));
+}
+
+void delete_container_profile(const std::string& package_name) {
+  if (auto* function = find_system_function<DeleteProfile>(L"userenv", "DeleteAppContainerProfile"))
+    function(to_utf16(package_name).c_str());
 }
 
 std::string make_shared_sddl(const std::string& account_sid, const std::string& package_sid,

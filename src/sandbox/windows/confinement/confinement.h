@@ -37,6 +37,8 @@ using ConfinementFactory = std::function<std::unique_ptr<Confinement>()>;
 
 // A less privileged AppContainer in a job, on its own desktop, behind network filters.
 [[nodiscard]] std::unique_ptr<Confinement> make_app_container(std::shared_ptr<BrokerClient> broker);
+// Deletes that of this process's user, if there is one.
+void delete_container_profile(const std::string& package_name);
 // An AppContainer needs access both as its user and as its package.
 [[nodiscard]] std::string make_shared_sddl(const std::string& account_sid,
                                            const std::string& package_sid, bool is_writable);

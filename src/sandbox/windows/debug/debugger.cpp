@@ -1,11 +1,13 @@
 #include "sandbox/windows/debug/debugger.h"
 
+#include <algorithm>
+
 #include "sandbox/windows/debug/fault_analysis.h"
 
 namespace tocsin {
 
-void Debugger::start_process(Launcher launcher) {
-  thread_ = std::thread(&Debugger::run_event_loop, this, std::move(launcher));
+void Debugger::start_process(Launcher launcher, ChildHandler on_child) {
+  thread_ = std::thread(&Debugger::run_event_loop, this, std::move(launcher), std::move(on_child));
 }
 
 void Debugger::stop_process() {
@@ -18,8 +20,8 @@ void Debugger::stop_process() {
   thread_.join();
 }
 
-void Debugger::run_event_loop(const Launcher& launcher) {
-  Result<LaunchedProcess> launched = launcher(DEBUG_ONLY_THIS_PROCESS);
+void Debugger::run_event_loop(const Launcher& launcher, const ChildHandler& on_child) {
+  Result<LaunchedProcess> launched = launcher(on_child ? DEBUG_PROCESS : DEBUG_ONLY_THIS_PROCESS);
   {
     const auto lock = lock_state();
     if (!launched) return observer_.handle_exit(launched.error().message);
@@ -28,18 +30,67 @@ void Debugger::run_event_loop(const Launcher& launcher) {
   }
   // A process that is killed while it starts may end without any event.
   constexpr DWORD kExitPollIntervalMs = 250;
-  for (DEBUG_EVENT event{}; event.dwDebugEventCode != EXIT_PROCESS_DEBUG_EVENT;) {
-    if (!WaitForDebugEvent(&event,
-                           has_passed_loader_breakpoint_ ? INFINITE : kExitPollIntervalMs)) {
-      if (WaitForSingleObject(process_.get_handle(), 0) != WAIT_TIMEOUT) break;
+  // By process ID. This object's entry does not own it.
+  std::map<DWORD, std::shared_ptr<Debugger>> debuggers{
+      {static_cast<DWORD>(process_.get_process_id()), {std::shared_ptr<void>(), this}}};
+  while (!debuggers.empty()) {
+    const bool has_all_started = std::ranges::all_of(
+        debuggers, [](const auto& entry) { return entry.second->has_passed_loader_breakpoint_; });
+    DEBUG_EVENT event{};
+    if (!WaitForDebugEvent(&event, has_all_started ? INFINITE : kExitPollIntervalMs)) {
+      std::erase_if(debuggers, [](const auto& entry) {
+        const bool has_ended =
+            WaitForSingleObject(entry.second->process_.get_handle(), 0) != WAIT_TIMEOUT;
+        if (has_ended) entry.second->report_exit();
+        return has_ended;
+      });
       continue;
     }
+    std::shared_ptr<Debugger>& debugger = debuggers[event.dwProcessId];
+    if (!debugger) debugger = adopt_child(event, on_child);
+    if (debugger) debugger->continue_event(event);
+    if (!debugger || event.dwDebugEventCode == EXIT_PROCESS_DEBUG_EVENT)
+      debuggers.erase(event.dwProcessId);
+  }
+}
+
+std::shared_ptr<Debugger> Debugger::adopt_child(const DEBUG_EVENT& event,
+                                                const ChildHandler& on_child) {
+  if (!on_child || event.dwDebugEventCode != CREATE_PROCESS_DEBUG_EVENT) {
+    ContinueDebugEvent(event.dwProcessId, event.dwThreadId, DBG_EXCEPTION_NOT_HANDLED);
+    return nullptr;
+  }
+  const CREATE_PROCESS_DEBUG_INFO& information = event.u.CreateProcessInfo;
+  BOOL is_32_bit = FALSE;
+  IsWow64Process(information.hProcess, &is_32_bit);
+  std::shared_ptr<Debugger> child = is_32_bit != FALSE ? nullptr : on_child();
+  if (!child) {
+    CloseHandle(information.hFile);
+    // The process has not run yet, so it never sees a debugger.
+    DebugActiveProcessStop(event.dwProcessId);
+    return nullptr;
+  }
+  HANDLE process = nullptr;  // The debug API closes its own handle when the process ends.
+  DuplicateHandle(GetCurrentProcess(), information.hProcess, GetCurrentProcess(), &process, 0,
+                  FALSE, DUPLICATE_SAME_ACCESS);
+  const auto lock = child->lock_state();
+  child->process_.launched_ = {.process = adopt_handle(process),
+                               .process_id = static_cast<int>(event.dwProcessId)};
+  return child;
+}
+
+void Debugger::continue_event(const DEBUG_EVENT& event) {
+  {
     const auto lock = lock_state();
     const bool is_handled = handle_event(event);
     if (is_stopping_) process_.kill_process();
     ContinueDebugEvent(event.dwProcessId, event.dwThreadId,
                        is_handled ? DBG_CONTINUE : DBG_EXCEPTION_NOT_HANDLED);
   }
+  if (event.dwDebugEventCode == EXIT_PROCESS_DEBUG_EVENT) report_exit();
+}
+
+void Debugger::report_exit() {
   WaitForSingleObject(process_.get_handle(), INFINITE);
   DWORD exit_code = 0;
   GetExitCodeProcess(process_.get_handle(), &exit_code);

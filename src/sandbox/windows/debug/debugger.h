@@ -6,12 +6,15 @@
 
 namespace tocsin {
 
-// Runs one process under the debug API, which needs a thread of its own. Its children are not
-// observed. Destruction ends the process.
+// Runs one process under the debug API, which needs a thread of its own. Destruction ends the
+// process.
 class Debugger {
  public:
   // Starts a suspended process with these additional creation flags.
   using Launcher = std::function<Result<LaunchedProcess>(DWORD creation_flags)>;
+  // Runs on the debugger's thread for each new x86-64 descendant. Returns a Debugger that has not
+  // been started, which then shares that thread, or null to leave the process unobserved.
+  using ChildHandler = std::function<std::shared_ptr<Debugger>()>;
 
   // All run on the debugger's thread, with the lock held and the process stopped.
   class Observer {
@@ -34,8 +37,8 @@ class Debugger {
   Debugger& operator=(const Debugger&) = delete;
   ~Debugger() { stop_process(); }
 
-  // Does not wait.
-  void start_process(Launcher launcher);
+  // Does not wait. Without on_child no descendant is observed.
+  void start_process(Launcher launcher, ChildHandler on_child = {});
   // Kills the process, and waits for the last call of the observer.
   void stop_process();
 
@@ -45,7 +48,11 @@ class Debugger {
   [[nodiscard]] Breakpoints& get_breakpoints() { return breakpoints_; }
 
  private:
-  void run_event_loop(const Launcher& launcher);
+  void run_event_loop(const Launcher& launcher, const ChildHandler& on_child);
+  [[nodiscard]] static std::shared_ptr<Debugger> adopt_child(const DEBUG_EVENT& event,
+                                                             const ChildHandler& on_child);
+  void continue_event(const DEBUG_EVENT& event);
+  void report_exit();
   // Returns whether the event is handled, so that the process does not see it.
   bool handle_event(const DEBUG_EVENT& event);
   bool handle_exception(DWORD thread_id, const EXCEPTION_DEBUG_INFO& information);

@@ -127,6 +127,22 @@ Path TargetProcess::read_working_directory() const {
   return to_utf16(to_utf8(read_wide_string(read_process_parameter(kDirectoryTextOffset))));
 }
 
+std::wstring TargetProcess::read_command_line() const {
+  return read_wide_string(
+      read_process_parameter(offsetof(RTL_USER_PROCESS_PARAMETERS, CommandLine.Buffer)));
+}
+
+std::vector<std::string> TargetProcess::read_environment() const {
+  constexpr std::uint64_t kEnvironmentOffset = 0x80;
+  std::vector<std::string> environment;
+  for (std::uint64_t address = read_process_parameter(kEnvironmentOffset);;) {
+    const std::wstring variable = read_wide_string(address);
+    if (variable.empty()) return environment;
+    environment.push_back(to_utf8(variable));
+    address += (variable.size() + 1) * sizeof(wchar_t);
+  }
+}
+
 std::uint64_t TargetProcess::add_constant(const Bytes& data) {
   if (const auto entry = constants_.find(data); entry != constants_.end()) return entry->second;
   const std::size_t aligned_bytes = (data.size() + 15) / 16 * 16;
@@ -143,7 +159,7 @@ std::uint64_t TargetProcess::add_constant(const Bytes& data) {
 
 void TargetProcess::kill_process() const {
   TerminateProcess(get_handle(), ERROR_PROCESS_ABORTED);
-  TerminateJobObject(to_handle(launched_.job), ERROR_PROCESS_ABORTED);
+  if (launched_.job.is_valid()) TerminateJobObject(to_handle(launched_.job), ERROR_PROCESS_ABORTED);
 }
 
 const LoadedModule* TargetProcess::add_module(const FileDescriptor& file, std::uint64_t base) {

@@ -58,6 +58,8 @@ class TargetProcess {
   [[nodiscard]] std::wstring read_wide_string(std::uint64_t address) const;
   [[nodiscard]] std::uint64_t read_standard_output_handle() const;
   [[nodiscard]] Path read_working_directory() const;
+  [[nodiscard]] std::wstring read_command_line() const;
+  [[nodiscard]] std::vector<std::string> read_environment() const;
   [[nodiscard]] MemoryReader make_memory_reader() const;
   bool write_memory(std::uint64_t address, ByteView data) const;
   [[nodiscard]] bool is_executable(std::uint64_t address) const;

@@ -35,6 +35,7 @@ class IdleScanner {
   [[nodiscard]] Activity scan_threads(std::unique_lock<std::mutex>& lock);
   // The threads that slept at the last scan are periodic jobs from now on.
   void ignore_current_sleeps() { periodic_threads_.merge(sleeping_threads_); }
+  [[nodiscard]] std::size_t count_periodic_threads() const { return periodic_threads_.size(); }
   [[nodiscard]] const ThreadWaits& get_thread_waits() const { return waits_; }
   // Whether the thread's wait at the last scan was part of a socket call. It needs the lock.
   [[nodiscard]] bool is_in_socket_call(std::uint64_t serial_number) const;

@@ -89,23 +89,32 @@ Duration PollingObserver::read_interval(std::uint64_t timeout_address) const {
     // The time until an absolute timeout is only a lower bound of the period.
     FILETIME current_time{};
     GetSystemTimePreciseAsFileTime(&current_time);
-    return timeout <= std::bit_cast<std::uint64_t>(current_time) + kMaxUnitCount ? kMaxInterval
-                                                                                 : Duration();
+    for (const Duration interval : {kMaxShortInterval, kMaxInterval}) {
+      if (timeout <= std::bit_cast<std::uint64_t>(current_time) + interval / kTimeoutUnit)
+        return interval;
+    }
+    return {};
   }
   const std::uint64_t unit_count = -timeout;
   const bool is_short = unit_count <= kMaxUnitCount;
   return kTimeoutUnit * static_cast<std::int64_t>(is_short ? unit_count : 0);
 }
 
-Duration PollingObserver::finish_observation() {
+PollingObserver::Intervals PollingObserver::finish_observation() {
   breakpoints_.remove_breakpoints(this);
-  if (wait_count_ >= kMaxWaitCount) return kMaxInterval;
-  Duration max_interval{};
-  for (const auto& [id, thread] : process_.get_threads())
-    max_interval = std::max({max_interval, intervals_[id], socket_intervals_[id]});
-  for (const auto& [handle, interval] : timer_intervals_)
-    max_interval = std::max(max_interval, interval);
-  return max_interval;
+  if (wait_count_ >= kMaxWaitCount) return {kMaxShortInterval, kMaxShortInterval};
+  Intervals result;
+  const auto add_interval = [&](Duration interval) {
+    result.longest = std::max(result.longest, interval);
+    if (interval <= kMaxShortInterval)
+      result.longest_short = std::max(result.longest_short, interval);
+  };
+  for (const auto& [id, thread] : process_.get_threads()) {
+    add_interval(intervals_[id]);
+    add_interval(socket_intervals_[id]);
+  }
+  for (const auto& [handle, interval] : timer_intervals_) add_interval(interval);
+  return result;
 }
 
 }  // namespace tocsin

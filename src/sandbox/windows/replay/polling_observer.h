@@ -10,14 +10,21 @@ namespace tocsin {
 // thread do not hold its timeout, so breakpoints record the waits during the start.
 class PollingObserver {
  public:
-  static constexpr Duration kMaxInterval = std::chrono::milliseconds(250);
+  static constexpr Duration kMaxShortInterval = std::chrono::milliseconds(250);
+  static constexpr Duration kMaxInterval = std::chrono::seconds(2);
+
+  // Each is zero if no thread has such an interval.
+  struct Intervals {
+    Duration longest_short{};  // Up to kMaxShortInterval. Every replay waits for it.
+    Duration longest{};        // Only a replay with ReplayConditions::advances_clocks does.
+  };
 
   PollingObserver(const TargetProcess& process, Breakpoints& breakpoints)
       : process_(process), breakpoints_(breakpoints) {}
 
   void add_hooks(const LoadedModule& module);
-  // Removes the breakpoints. Returns the longest interval, or zero if no thread polls.
-  [[nodiscard]] Duration finish_observation();
+  // Removes the breakpoints.
+  [[nodiscard]] Intervals finish_observation();
 
  private:
   void add_hook(const LoadedModule& module, std::string_view name, Breakpoints::Handler handler);

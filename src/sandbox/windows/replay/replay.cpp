@@ -40,6 +40,7 @@ class Replay {
     outcome.sent_message_count = sent_message_count_;
     outcome.exec_calls = std::move(exec_calls_);
     outcome.has_sent_end_of_input = has_sent_end_of_input_;
+    outcome.has_skipped_timer = replica_.skips_polling_thread();
     outcome.write = replica_.get_observed_write();
     return outcome;
   }

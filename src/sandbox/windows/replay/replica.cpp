@@ -18,13 +18,14 @@ constexpr std::size_t kMaxExecCallCount = 256;
 
 Replica::Replica(const ReplicaSpec& spec, const BuildFiles& files,
                  std::shared_ptr<const StagingSlot> slot, std::unique_ptr<Confinement> confinement,
-                 const PortPlan& ports)
+                 const PortPlan& ports, const StartExtensionFactory& make_extension)
     : spec_(spec),
       slot_(std::move(slot)),
       confinement_(std::move(confinement)),
       stubs_(spec.settings.backend_stubs, ports.stub_ports),
       hooks_(debugger_.get_process(), debugger_.get_breakpoints(), ports,
              std::bind_front(&Replica::handle_exec, this)) {
+  if (make_extension) extension_ = make_extension(debugger_, *this);
   debugger_.start_process([this, &files, ports](DWORD creation_flags) -> Result<LaunchedProcess> {
     TOCSIN_ASSIGN_OR_RETURN(options,
                             files.prepare_launch(*slot_, ports.listeners.front().requested_port));
@@ -57,7 +58,7 @@ Result<> Replica::wait_until_ready() {
                                  (activity == Activity::Sleeping && !hooks_.has_opened_all_ports());
     if (may_be_starting && get_current_time() < settle_deadline) continue;
     scanner_.ignore_current_sleeps();
-    polling_interval_ = polling_observer_.finish_observation();
+    polling_intervals_ = polling_observer_.finish_observation();
     events_ = {};
     handled_fault_.reset();
     is_ready_ = true;
@@ -89,6 +90,7 @@ Result<FileDescriptor> Replica::connect_socket(std::size_t listener_index,
 void Replica::set_conditions(const ReplayConditions& conditions, Bytes input) {
   const auto lock = lock_state();
   std::ignore = stubs_.restart_recording(conditions.fails_stubs);
+  awaits_long_intervals_ = conditions.advances_clocks;
   program_skipper_.set_conditions(conditions, std::move(input));
 }
 
@@ -166,7 +168,7 @@ void Replica::handle_module(const LoadedModule& module) {
         module, "LoadLibraryExW", this, std::bind_front(&Replica::redirect_library, this));
   }
   for (const Result<>& result :
-       {hooks_.add_hooks(module), program_skipper_.add_hooks(module),
+       {hooks_.add_hooks(module), program_skipper_.add_hooks(module), dispatcher_.add_hooks(module),
         stubs_.add_hooks(module, debugger_.get_process(), debugger_.get_breakpoints())}) {
     if (!result) end_replica({ReplayEnd::Timeout, result.error().message});
   }

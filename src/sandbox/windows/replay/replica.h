@@ -7,6 +7,7 @@
 #include "sandbox/windows/replay/input_scan.h"
 #include "sandbox/windows/replay/polling_observer.h"
 #include "sandbox/windows/replay/program_skipper.h"
+#include "sandbox/windows/replay/service_dispatcher.h"
 #include "sandbox/windows/replay/stub_server.h"
 #include "sandbox/windows/replay/write_watcher.h"
 #include "sandbox/windows/spec/build_files.h"
@@ -31,9 +32,13 @@ class ReplicaExtension {
 // are then skipped. Destruction ends it.
 class Replica final : private Debugger::Observer {
  public:
+  using StartExtensionFactory =
+      std::function<std::shared_ptr<ReplicaExtension>(Debugger&, const Replica&)>;
+
   // Starts the process in the background. `spec` and `files` must outlive the replica.
   Replica(const ReplicaSpec& spec, const BuildFiles& files, std::shared_ptr<const StagingSlot> slot,
-          std::unique_ptr<Confinement> confinement, const PortPlan& ports);
+          std::unique_ptr<Confinement> confinement, const PortPlan& ports,
+          const StartExtensionFactory& make_extension = {});
   ~Replica() override { debugger_.stop_process(); }
 
   // Waits until the service has opened its ports and is idle.
@@ -58,7 +63,12 @@ class Replica final : private Debugger::Observer {
   [[nodiscard]] const IdleScanner& get_scanner() const { return scanner_; }
   [[nodiscard]] Duration read_cpu_time();
   // See PollingObserver.
-  [[nodiscard]] Duration get_polling_interval() const { return polling_interval_; }
+  [[nodiscard]] Duration get_polling_interval() const {
+    return awaits_long_intervals_ ? polling_intervals_.longest : polling_intervals_.longest_short;
+  }
+  [[nodiscard]] bool skips_polling_thread() const {
+    return get_polling_interval() < polling_intervals_.longest;
+  }
   // See InputScanner.
   [[nodiscard]] UnreadInput scan_sockets();
   void restart_input_timeouts() { input_scanner_.restart_timeouts(); }
@@ -88,10 +98,13 @@ class Replica final : private Debugger::Observer {
   Debugger debugger_{*this};
   ServiceHooks hooks_;
   ProgramSkipper program_skipper_{debugger_.get_process(), debugger_.get_breakpoints()};
+  ServiceDispatcher dispatcher_{debugger_.get_process(), debugger_.get_breakpoints(),
+                                spec_.environment};
   IdleScanner scanner_{debugger_.get_process()};
   InputScanner input_scanner_;
   PollingObserver polling_observer_{debugger_.get_process(), debugger_.get_breakpoints()};
-  Duration polling_interval_{};
+  PollingObserver::Intervals polling_intervals_;
+  bool awaits_long_intervals_ = false;
   ImagesByName images_;
   std::optional<WriteWatcher> watcher_;
   std::size_t watchpoint_count_ = 0;

@@ -24,17 +24,26 @@ Result<std::unique_ptr<Replica>> ReplicaPool::acquire() {
   return replica;
 }
 
+Result<std::unique_ptr<Replica>> ReplicaPool::acquire_observed(
+    const Replica::StartExtensionFactory& make_extension) {
+  TOCSIN_RETURN_IF_ERROR(start_replica(make_extension));
+  std::unique_ptr<Replica> replica = std::move(replicas_.back());
+  replicas_.pop_back();
+  TOCSIN_RETURN_IF_ERROR(replica->wait_until_ready());
+  return replica;
+}
+
 // The next call of acquire reports a failure that persists.
 void ReplicaPool::recycle_replicas() {
   while (replicas_.size() < warm_count_ && start_replica()) {
   }
 }
 
-Result<> ReplicaPool::start_replica() {
+Result<> ReplicaPool::start_replica(const Replica::StartExtensionFactory& make_extension) {
   TOCSIN_ASSIGN_OR_RETURN(slot, find_free_slot());
   TOCSIN_ASSIGN_OR_RETURN(ports, plan_replica_ports(spec_));
-  replicas_.push_back(
-      std::make_unique<Replica>(spec_, files_, std::move(slot), make_confinement_(), ports));
+  replicas_.push_back(std::make_unique<Replica>(spec_, files_, std::move(slot), make_confinement_(),
+                                                ports, make_extension));
   return {};
 }
 

@@ -18,13 +18,16 @@ class ReplicaPool {
 
   // Returns a replica that has seen no input. It must not outlive the pool.
   [[nodiscard]] Result<std::unique_ptr<Replica>> acquire();
+  // The same, but starts one whose extension observes it from its first instruction.
+  [[nodiscard]] Result<std::unique_ptr<Replica>> acquire_observed(
+      const Replica::StartExtensionFactory& make_extension);
   // Starts the missing warm replicas, in the slots of those that have been destroyed.
   void recycle_replicas();
 
   [[nodiscard]] const ReplicaSpec& get_spec() const { return spec_; }
 
  private:
-  [[nodiscard]] Result<> start_replica();
+  [[nodiscard]] Result<> start_replica(const Replica::StartExtensionFactory& make_extension = {});
   [[nodiscard]] Result<std::shared_ptr<const StagingSlot>> find_free_slot();
 
   ReplicaSpec spec_;

@@ -27,11 +27,13 @@ class StubServer {
 
   // Whether a stub has work to do, or has done any within `period`.
   [[nodiscard]] bool is_active(Duration period);
+  // The first destination without a stub since restart_recording, or an empty string.
+  [[nodiscard]] std::string get_unreachable_endpoint();
   // See StubSockets.
   [[nodiscard]] std::string restart_recording(bool is_failing);
 
  private:
-  void redirect_connection(TargetProcess& process, StoppedThread& thread) const;
+  void redirect_connection(TargetProcess& process, StoppedThread& thread);
   [[nodiscard]] std::vector<pollfd> list_poll_entries() const;
   void serve_until_readable(const FileDescriptor& socket);
 
@@ -42,6 +44,7 @@ class StubServer {
   std::mutex mutex_;  // Protects the rest.
   StubSockets sockets_;
   TimePoint activity_time_;
+  std::string unreachable_endpoint_;
 };
 
 }  // namespace tocsin

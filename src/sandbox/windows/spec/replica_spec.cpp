@@ -105,12 +105,27 @@ OpaqueReplicaSpec::OpaqueReplicaSpec() : OpaqueReplicaSpec(ReplicaSpec()) {}
 OpaqueReplicaSpec::OpaqueReplicaSpec(ReplicaSpec spec)
     : settings(spec.settings), spec_(std::make_shared<const ReplicaSpec>(std::move(spec))) {}
 
+OpaqueReplicaSpec::operator ReplicaSpec() const {
+  ReplicaSpec spec = *spec_;
+  spec.settings = settings;
+  return spec;
+}
+
 bool OpaqueReplicaSpec::is_equivalent(const OpaqueReplicaSpec& other) const {
   const auto get_members = [](const ReplicaSpec& spec) {
     return std::tie(spec.arguments, spec.environment, spec.working_directory, spec.protocol,
                     spec.fixed_port, spec.code_files, spec.configuration_files, spec.setup_error);
   };
   return settings == other.settings && get_members(*spec_) == get_members(*other.spec_);
+}
+
+bool OpaqueReplicaSpec::extends_build(const OpaqueReplicaSpec& earlier) const {
+  ReplicaSpec part = *spec_;
+  part.settings = settings;
+  const auto is_new = [&](const auto& entry) {
+    return !earlier.spec_->code_files.contains(entry.first);
+  };
+  return std::erase_if(part.code_files, is_new) > 0 && earlier.is_equivalent(std::move(part));
 }
 
 nlohmann::json OpaqueReplicaSpec::describe_build() const {

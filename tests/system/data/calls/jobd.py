@@ -3,6 +3,8 @@
 RUN text  runs the text in a shell. Planted bug: it is meant for the job's name.
 UNAME     runs the program of that name.
 TICKS     replies with the number of periodic jobs that have run, and that have failed.
+
+With the second argument "event", the job waits on a futex instead of sleeping.
 """
 
 import socketserver
@@ -22,8 +24,9 @@ def run_script(script):
 
 
 def run_periodic_job():
+    wait_seconds = threading.Event().wait if sys.argv[2:] == ["event"] else time.sleep
     while True:
-        time.sleep(0.4)
+        wait_seconds(0.4)
         TICK_COUNTS[run_script(f"expr {time.time_ns() % 10**9} '*' 0") == b"0"] += 1
 
 

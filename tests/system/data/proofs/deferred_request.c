@@ -5,7 +5,9 @@
 
 #include "../checks/line_server.h"
 
-enum { TIMEOUT_MS = 10 };
+#ifndef TIMEOUT_MS
+#define TIMEOUT_MS 10
+#endif
 
 NOINLINE static void store_label(const char* text, int length) {
   char label[64];

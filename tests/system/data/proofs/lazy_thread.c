@@ -1,7 +1,9 @@
 // A request starts a thread that sleeps SLEEP_COUNT times, and then does LATE_ACTION. With
-// READ_CLOCK, it also stops sleeping once that function shows that an hour has passed.
+// READ_CLOCK, it also stops sleeping once that function shows that DUE_SECONDS have passed.
 #include <pthread.h>
+#include <sys/syscall.h>
 #include <sys/time.h>
+#include <sys/timerfd.h>
 #include <time.h>
 
 #include "../checks/serial_main.h"
@@ -15,6 +17,35 @@
 #ifndef READ_CLOCK
 #define READ_CLOCK() 0
 #endif
+#ifndef DUE_SECONDS
+#define DUE_SECONDS 3600
+#endif
+#ifndef WAIT
+#define WAIT sleep(SLEEP_SECONDS)
+#endif
+#ifdef AVOIDS_VDSO
+#define time(result) syscall(SYS_time, result)
+#define gettimeofday(result, zone) syscall(SYS_gettimeofday, result, zone)
+#define clock_gettime(clock, result) syscall(SYS_clock_gettime, clock, result)
+#endif
+
+void wait_on_condition(void) {
+  static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
+  static pthread_cond_t condition = PTHREAD_COND_INITIALIZER;
+  const struct timespec deadline = {time(NULL) + SLEEP_SECONDS};
+  pthread_mutex_lock(&mutex);
+  pthread_cond_timedwait(&condition, &mutex, &deadline);
+  pthread_mutex_unlock(&mutex);
+}
+
+void wait_on_timerfd(void) {
+  const struct itimerspec setting = {.it_value = {SLEEP_SECONDS}};
+  const int timer = timerfd_create(CLOCK_MONOTONIC, 0);
+  long expiration_count;
+  timerfd_settime(timer, 0, &setting, NULL);
+  read(timer, &expiration_count, sizeof expiration_count);
+  close(timer);
+}
 
 time_t read_time(void) { return time(NULL); }
 
@@ -44,9 +75,8 @@ void run_last_word(const char* text) {
 }
 
 static void* expire_entries(void* text) {
-  const time_t due_time = READ_CLOCK() + 3600;
-  for (unsigned count = 0; count != SLEEP_COUNT && READ_CLOCK() < due_time; ++count)
-    sleep(SLEEP_SECONDS);
+  const time_t due_time = READ_CLOCK() + DUE_SECONDS;
+  for (unsigned count = 0; count != SLEEP_COUNT && READ_CLOCK() < due_time; ++count) WAIT;
   LATE_ACTION(text);
   return NULL;
 }

@@ -1,7 +1,8 @@
-// Serves several addresses of one TCP port.
+// Serves several addresses of one TCP port. It waits for DELAY_MS of its environment between two.
 #include <arpa/inet.h>
 #include <netdb.h>
 #include <poll.h>
+#include <stdlib.h>
 #include <string.h>
 #include <unistd.h>
 __attribute__((noipa)) static void copy_label(const char* text, long length) {
@@ -22,6 +23,7 @@ int main(int argc, char** argv) {
     setsockopt(servers[index].fd, IPPROTO_IPV6, IPV6_V6ONLY, &enabled, sizeof enabled);
     bind(servers[index].fd, address->ai_addr, address->ai_addrlen);
     listen(servers[index].fd, 16);
+    if (index + 1 < count && getenv("DELAY_MS")) poll(NULL, 0, atoi(getenv("DELAY_MS")));
   }
   for (;;) {
     if (poll(servers, count, -1) <= 0) continue;

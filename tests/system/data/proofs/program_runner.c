@@ -13,6 +13,9 @@
 #ifndef BACKEND_PORT
 #define BACKEND_PORT 7100
 #endif
+#ifndef BACKEND_NAME
+#define BACKEND_NAME "tocsin-toy"
+#endif
 #ifndef ACTION
 #define ACTION run_program((char*[]){(char*)line, NULL})
 #endif
@@ -205,7 +208,7 @@ static int has_backend(void) {
 }
 
 static int has_abstract_backend(void) {
-  const struct sockaddr_un address = {AF_UNIX, "\0tocsin-toy"};
+  const struct sockaddr_un address = {AF_UNIX, "\0" BACKEND_NAME};
   return connect_socket(&address, sizeof address);
 }
 
@@ -214,6 +217,23 @@ static int has_datagram_backend(void) {
   const int backend = socket(AF_INET, SOCK_DGRAM, 0);
   sendto(backend, "?", 1, 0, (struct sockaddr*)&address, sizeof address);
   return recv(backend, &address, 1, MSG_DONTWAIT) > 0;
+}
+
+static int has_connected_backend(void) {
+  struct sockaddr_in address = {AF_INET, htons(BACKEND_PORT), {htonl(INADDR_LOOPBACK)}};
+  const int backend = socket(AF_INET, SOCK_DGRAM, 0);
+  connect(backend, (struct sockaddr*)&address, sizeof address);
+  return write(backend, "?", 1) > 0 && recv(backend, &address, 1, MSG_DONTWAIT) > 0;
+}
+
+// The address is relative, because an absolute one may not fit.
+static int has_socket_file(void) {
+  struct sockaddr_un address = {AF_UNIX};
+  char directory[] = DATA_PATH;
+  char* const separator = strrchr(directory, '/');
+  *separator = 0;
+  strcpy(address.sun_path, separator + 1);
+  return chdir(directory) == 0 && connect_socket(&address, sizeof address);
 }
 
 static int has_saved_state(void) {

@@ -1,4 +1,6 @@
 // A stack overflow, and a patch that answers long lines only after a delay.
+#include <time.h>
+
 #include "../checks/serial_main.h"
 
 NOINLINE static void handle_request(int connection, const char* line, int length) {

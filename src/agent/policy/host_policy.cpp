@@ -1,0 +1,339 @@
+#include "agent/policy/host_policy.h"
+
+#include <spdlog/spdlog.h>
+
+#include "agent/policy/unit_probe.h"
+#include "enrolment/roster_updates.h"
+#include "platform/clock.h"
+
+namespace tocsin {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kBusyInterval = 50ms;
+constexpr Duration kProbeInterval = 15s;
+constexpr Duration kRefusalRetryInterval = 1min;
+// A crash lengthens a stage's delay by at most this.
+constexpr Duration kSaveInterval = 1min;
+constexpr auto kPhaseNames = std::to_array<std::string_view>(
+    {"none", "in force", "waiting", "not in a stage", "refused", "ignored"});
+
+HostPolicy::Document make_document(const Bytes& encoding, std::uint64_t version) {
+  return {{version, 0, shorten_digest(compute_sha256(encoding))},
+          std::make_shared<const Bytes>(encoding)};
+}
+
+}  // namespace
+
+HostPolicy::HostPolicy(const EnrolmentContext& context, Services services)
+    : context_(context),
+      services_(std::move(services)),
+      operator_key_(context.config.operator_key),
+      timer_(context.io_context) {}
+
+HostPolicy::~HostPolicy() {
+  if (phase_ == Phase::Waiting && !is_changing_) save_state();
+}
+
+Result<> HostPolicy::load_state() {
+  const Path path = get_policy_state_path(context_.config);
+  std::error_code error;
+  if (!exists(path, error) && !error) return {};
+  TOCSIN_ASSIGN_OR_RETURN(encoding, read_file(path, kMaxPolicyStateBytes));
+  const Result<PolicyState> state = decode_policy_state(encoding);
+  if (!state) {
+    spdlog::error("{} is damaged", path.string());
+    std::filesystem::rename(path, path.parent_path() / "damaged-policy", error);
+    return {};
+  }
+  if (const auto newest = verify_policy(state->newest_encoding, operator_key_)) {
+    set_newest_policy(state->newest_encoding, newest->version);
+    arrival_time_ -= std::chrono::milliseconds(state->waited_ms);
+  }
+  if (Result<Policy> policy = decode_policy(state->applied_encoding, operator_key_)) {
+    applied_ = make_document(state->applied_encoding, policy->version);
+    settings_ = {std::move(*policy), *state};
+  } else if (!state->applied_encoding.empty()) {
+    key_warning_ = "the saved policy no longer applies: " + policy.error().message;
+  }
+  return {};
+}
+
+void HostPolicy::set_newest_policy(const Bytes& encoding, std::uint64_t version) {
+  newest_ = make_document(encoding, version);
+  newest_policy_ = decode_policy(encoding, operator_key_);
+  arrival_time_ = get_current_time();
+  refusal_.clear();
+  phase_ = Phase::Waiting;
+  due_time_ = {};
+}
+
+Result<> HostPolicy::offer_policy(const Bytes& encoding) {
+  TOCSIN_ASSIGN_OR_RETURN(policy, verify_policy(encoding, operator_key_));
+  if (!(newest_.id < make_document(encoding, policy.version).id)) {
+    return make_error("policy version={} is not newer than version={}", policy.version,
+                      newest_.id.version);
+  }
+  set_newest_policy(encoding, policy.version);
+  context_.events.write_event("policy_received", {{"policy_version", policy.version}});
+  is_saved_ = false;
+  schedule_review();
+  return {};
+}
+
+Result<> HostPolicy::check_policy(const Policy& policy) const {
+  PolicyState state = settings_.state;
+  state.site = context_.get_own_host().site;
+  // A misspelt name would otherwise end the protection of a service that runs.
+  const std::map<std::string, std::string> units = policy.list_units(state.site);
+  for (const auto& [name, adoption] : state.adoptions) {
+    for (const auto& [new_name, new_unit] : units) {
+      if ((new_name == name) == (new_unit == adoption.unit) || !services_.is_running(name))
+        continue;
+      return make_error(
+          "service={} runs as unit={}, but the policy has service={} with unit={}. To change that, "
+          "stop the unit, or first apply a version without the service",
+          name, adoption.unit, new_name, new_unit);
+    }
+  }
+  Config config = services_.get_file_config();
+  return impose_policy(policy, state, config);
+}
+
+Config HostPolicy::impose_settings(Config config) const {
+  if (settings_.policy) std::ignore = impose_policy(*settings_.policy, settings_.state, config);
+  return config;
+}
+
+bool HostPolicy::retires_filter(std::string_view service, const BugId& filter_id) const {
+  return settings_.policy && context_.config.follows_policy &&
+         settings_.policy->retires_filter(settings_.state.site, service, filter_id.to_hex());
+}
+
+void HostPolicy::await_review(CompletionHandler handler) {
+  review_handlers_.push_back(std::move(handler));
+  is_saved_ = false;
+  schedule_review();
+}
+
+void HostPolicy::schedule_review() {
+  if (newest_.encoding || operator_key_ != context_.config.operator_key)
+    schedule_call(timer_, {}, [this] { review_policy(); });
+}
+
+void HostPolicy::review_policy() {
+  if (is_changing_) return;
+  const TimePoint current_time = get_current_time();
+  if (services_.is_being_configured())
+    return schedule_call(timer_, current_time + kBusyInterval, [this] { review_policy(); });
+  if (std::exchange(operator_key_, context_.config.operator_key) != context_.config.operator_key) {
+    newest_ = applied_ = {};
+    phase_ = Phase::None;
+    if (settings_.policy)
+      key_warning_ =
+          "the policy ends when the agent restarts, unless the new operator key signs one";
+  }
+  if (!newest_.encoding) return;
+  if (apply_newest_policy() || update_adoptions()) return;
+  if (!is_saved_ || (phase_ == Phase::Waiting && current_time >= save_time_)) save_state();
+  probe_next_unit();
+  TimePoint review_time = overlay::kNever;
+  if (phase_ == Phase::Waiting) review_time = std::min(due_time_, save_time_);
+  if (phase_ == Phase::Refused) review_time = due_time_;
+  if (!absence_reasons_.empty() && !probe_)
+    review_time = std::min(review_time, std::max(probe_time_, current_time + 1s));
+  schedule_call(timer_, review_time, [this] { review_policy(); });
+}
+
+bool HostPolicy::apply_newest_policy() {
+  const TimePoint current_time = get_current_time();
+  if (!context_.config.follows_policy || newest_.id == applied_.id) {
+    phase_ = context_.config.follows_policy ? Phase::InForce : Phase::Ignored;
+    refusal_.clear();
+    return false;
+  }
+  if (phase_ == Phase::Refused && current_time < due_time_) return false;
+  if (!newest_policy_) {
+    refuse_policy(newest_policy_.error().message);
+    return false;
+  }
+  const RosterHost host = context_.get_own_host();
+  const std::optional<std::size_t> stage = newest_policy_->find_stage(host);
+  if (!stage) {
+    phase_ = Phase::NotInStage;
+    return false;
+  }
+  // A host reports a refusal before its stage is due, so that the operator can still correct it.
+  if (const Result<> check = check_policy(*newest_policy_); !check) {
+    refuse_policy(check.error().message);
+    return false;
+  }
+  due_time_ = arrival_time_ + newest_policy_->stages[*stage].delay;
+  if (current_time < due_time_) {
+    phase_ = Phase::Waiting;
+    refusal_.clear();
+    return false;
+  }
+  Settings settings{*newest_policy_, settings_.state};
+  settings.state.applied_encoding = *newest_.encoding;
+  settings.state.site = host.site;
+  change_settings(std::move(settings), [this, document = newest_](const Result<>& result) {
+    if (!result) return document.id == newest_.id ? refuse_policy(result.error().message) : void();
+    applied_ = document;
+    key_warning_.clear();
+    probe_time_ = {};
+    context_.events.write_event("policy_applied", {{"policy_version", document.id.version}});
+  });
+  return true;
+}
+
+void HostPolicy::refuse_policy(const std::string& reason) {
+  phase_ = Phase::Refused;
+  due_time_ = get_current_time() + kRefusalRetryInterval;
+  if (std::exchange(refusal_, reason) == reason) return;
+  spdlog::error("policy version={} is refused: {}", newest_.id.version, reason);
+  context_.events.write_event("policy_refused",
+                              {{"policy_version", newest_.id.version}, {"error", reason}});
+}
+
+bool HostPolicy::update_adoptions() {
+  if (!settings_.policy || !context_.config.follows_policy) {
+    absence_reasons_.clear();
+    return false;
+  }
+  PolicyState state = settings_.state;
+  state.site = context_.get_own_host().site;
+  const std::map<std::string, std::string> units = settings_.policy->list_units(state.site);
+  std::erase_if(state.adoptions, [&](const auto& entry) {
+    return !units.contains(entry.first) || units.at(entry.first) != entry.second.unit;
+  });
+  for (auto& [name, adoption] : state.adoptions)
+    adoption.has_recorded_build |= services_.has_recorded_build(name);
+  const auto is_absent = [&](const std::string& name) {
+    return units.contains(name) && !get_service_config(context_.config, name);
+  };
+  std::erase_if(absence_reasons_, [&](const auto& entry) { return !is_absent(entry.first); });
+  for (const auto& [name, unit] : units) {
+    if (is_absent(name)) absence_reasons_.try_emplace(name, "it has not been looked for yet");
+  }
+  if (state == settings_.state || get_current_time() < retry_time_) return false;
+  change_settings({settings_.policy, state}, [this](const Result<>& result) {
+    if (result) return;
+    spdlog::error("the policy could not change a service: {}", result.error().message);
+    retry_time_ = get_current_time() + kProbeInterval;
+  });
+  return true;
+}
+
+void HostPolicy::probe_next_unit() {
+  if (probe_ || pending_save_count_ > 0 || absence_reasons_.empty()) return;
+  if (unprobed_names_.empty() && get_current_time() >= probe_time_) {
+    probe_time_ = get_current_time() + kProbeInterval;
+    for (const auto& [name, reason] : absence_reasons_) unprobed_names_.push_back(name);
+  }
+  std::erase_if(unprobed_names_,
+                [&](const auto& name) { return !absence_reasons_.contains(name); });
+  if (unprobed_names_.empty()) return;
+  const std::string name = std::move(unprobed_names_.back());
+  unprobed_names_.pop_back();
+  const std::string unit = settings_.policy->list_units(settings_.state.site)[name];
+  probe_ = probe_unit(
+      context_.io_context, context_.config, unit,
+      [this, name, unit](const Result<std::string>& result) { finish_probe(name, unit, result); });
+}
+
+void HostPolicy::finish_probe(const std::string& name, const std::string& unit,
+                              const Result<std::string>& result) {
+  // The probe owns the arguments.
+  const std::shared_ptr<void> probe = std::exchange(probe_, nullptr);
+  schedule_review();
+  if (!absence_reasons_.contains(name)) return;
+  if (is_changing_ || services_.is_being_configured()) return unprobed_names_.push_back(name);
+  std::string& reason = absence_reasons_.at(name);
+  if (!result) {
+    reason = result.error().message;
+    return;
+  }
+  for (const ServiceConfig& service : context_.config.services) {
+    if (service.target.unit != *result && service.target.unit != unit) continue;
+    reason = fmt::format("this host protects it as service={}", service.name);
+    return;
+  }
+  Settings settings = settings_;
+  settings.state.adoptions[name] = {unit};
+  change_settings(std::move(settings), [this, name, unit](const Result<>& change) {
+    if (change && get_service_config(context_.config, name))
+      return context_.events.write_event("unit_adopted", {{"service", name}, {"unit", unit}});
+    absence_reasons_[name] = change ? "the host has too many services" : change.error().message;
+  });
+}
+
+void HostPolicy::change_settings(Settings settings, CompletionHandler handler) {
+  is_changing_ = true;
+  services_.reconfigure([this, previous = std::exchange(settings_, std::move(settings)),
+                         handler = std::move(handler)](const Result<>& result) {
+    const auto finish_change = [this, handler, result](const Result<>& /*restoration*/) {
+      is_changing_ = false;
+      is_saved_ = is_saved_ && !result;
+      handler(result);
+      schedule_call(timer_, {}, [this] { review_policy(); });
+    };
+    if (result) return finish_change({});
+    settings_ = previous;
+    services_.reconfigure(finish_change);
+  });
+}
+
+void HostPolicy::save_state() {
+  const TimePoint current_time = get_current_time();
+  PolicyState state = settings_.state;
+  state.newest_encoding = *newest_.encoding;
+  state.waited_ms = (current_time - arrival_time_) / 1ms;
+  is_saved_ = true;
+  save_time_ = current_time + kSaveInterval;
+  ++pending_save_count_;
+  context_.submit_write(
+      "the policy",
+      [path = get_policy_state_path(context_.config), content = encode_policy_state(state)] {
+        return write_file_atomically(path, content);
+      },
+      [this, version = applied_.id.version,
+       handlers = std::exchange(review_handlers_, {})](const Result<>& result) {
+        --pending_save_count_;
+        if (result && std::exchange(notified_version_, version) != version)
+          services_.notify_loader();
+        for (const CompletionHandler& handler : handlers) handler(result);
+        schedule_review();
+      });
+}
+
+nlohmann::json HostPolicy::describe_policy() const {
+  const TimePoint current_time = get_current_time();
+  nlohmann::json absent_units = nlohmann::json::array();
+  for (const auto& [name, reason] : absence_reasons_)
+    absent_units.push_back({{"service", name}, {"reason", reason}});
+  const bool is_in_force = settings_.policy && context_.config.follows_policy;
+  return {{"version", is_in_force ? applied_.id.version : 0},
+          {"newest_version", newest_.id.version},
+          {"state", kPhaseNames.at(static_cast<std::size_t>(phase_))},
+          {"remaining_delay_ms",
+           phase_ == Phase::Waiting ? (std::max(due_time_, current_time) - current_time) / 1ms : 0},
+          {"error", refusal_},
+          {"absent_units", absent_units}};
+}
+
+std::vector<std::string> HostPolicy::list_warnings() const {
+  std::vector<std::string> warnings;
+  if (!refusal_.empty())
+    warnings.push_back(
+        fmt::format("policy version={} is refused: {}", newest_.id.version, refusal_));
+  if (!key_warning_.empty()) warnings.push_back(key_warning_);
+  // The host's own file may have changed since.
+  if (const Result<> check = settings_.policy ? check_policy(*settings_.policy) : Result<>();
+      !check)
+    warnings.push_back("the policy in force does not apply to " + check.error().message);
+  return warnings;
+}
+
+}  // namespace tocsin

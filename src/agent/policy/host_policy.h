@@ -1,0 +1,105 @@
+#pragma once
+
+#include "agent/enrolment/enrolment_context.h"
+#include "config/applied_policy.h"
+#include "overlay/documents/document_store.h"
+
+namespace tocsin {
+
+// The newest policy that this host has seen, and the one in force (docs/policy.md). Both are in
+// DATA/policy. Not thread-safe.
+//
+// The newest one comes into force when its stage's delay has passed and the services accept it.
+// Its units are adopted afterwards, one at a time, and looked for again while they do not run.
+class HostPolicy {
+ public:
+  using CompletionHandler = std::function<void(const Result<>&)>;
+  struct Services {
+    std::function<const Config&()> get_file_config;
+    std::function<bool()> is_being_configured;
+    // Gives the services the result of impose_settings(). The guard may refuse it.
+    std::function<void(CompletionHandler)> reconfigure;
+    std::function<bool(const std::string& name)> has_recorded_build;
+    std::function<bool(const std::string& name)> is_running;
+    // Makes the loader read the saved policy, after which an older one grants nothing.
+    std::function<void()> notify_loader;
+  };
+  struct Document {
+    overlay::DocumentId id;
+    overlay::SharedBytes encoding;
+  };
+  enum class Phase : std::uint8_t { None, InForce, Waiting, NotInStage, Refused, Ignored };
+
+  HostPolicy(const EnrolmentContext& context, Services services);
+  // Saves how much of a stage's delay has passed.
+  ~HostPolicy();
+
+  [[nodiscard]] Result<> load_state();
+  // Required after a change of the host's site, its configuration file or a service's build.
+  void schedule_review();
+  // Takes untrusted bytes. Fails unless the operator has signed them and they are the newest.
+  [[nodiscard]] Result<> offer_policy(const Bytes& encoding);
+  // Fails if this host's services could not take the policy. It changes nothing.
+  [[nodiscard]] Result<> check_policy(const Policy& policy) const;
+  // `handler` runs once the newest policy has been reviewed and saved.
+  void await_review(CompletionHandler handler);
+
+  [[nodiscard]] Config impose_settings(Config config) const;
+  [[nodiscard]] bool retires_filter(std::string_view service, const BugId& filter_id) const;
+
+  // `kind` is Policy or AppliedPolicy.
+  [[nodiscard]] const Document& get_document(overlay::DocumentKind kind) const {
+    return kind == overlay::DocumentKind::Policy ? newest_ : applied_;
+  }
+  [[nodiscard]] nlohmann::json describe_policy() const;
+  [[nodiscard]] std::vector<std::string> list_warnings() const;
+
+ private:
+  // What impose_settings() applies.
+  struct Settings {
+    std::optional<Policy> policy;
+    PolicyState state;
+  };
+
+  void set_newest_policy(const Bytes& encoding, std::uint64_t version);
+  void review_policy();
+  // These two return whether they have started a change of the settings.
+  bool apply_newest_policy();
+  bool update_adoptions();
+  void probe_next_unit();
+  void finish_probe(const std::string& name, const std::string& unit,
+                    const Result<std::string>& result);
+  // Keeps the previous settings if the services refuse the new ones.
+  void change_settings(Settings settings, CompletionHandler handler);
+  void refuse_policy(const std::string& reason);
+  void save_state();
+
+  const EnrolmentContext& context_;
+  Services services_;
+  PublicKey operator_key_;
+  Settings settings_;
+  Document applied_;
+  Document newest_;
+  Result<Policy> newest_policy_;
+  TimePoint arrival_time_;
+  TimePoint due_time_;
+  Phase phase_ = Phase::None;
+  std::string refusal_;
+  std::string key_warning_;
+  bool is_changing_ = false;  // change_settings() has not finished.
+  // The loader reads the file, so a probe waits until the policy is in it.
+  std::size_t pending_save_count_ = 0;
+  bool is_saved_ = true;
+  std::uint64_t notified_version_ = 0;
+  TimePoint save_time_;
+  std::vector<CompletionHandler> review_handlers_;
+
+  std::map<std::string, std::string> absence_reasons_;  // By service name.
+  std::vector<std::string> unprobed_names_;
+  std::shared_ptr<void> probe_;
+  TimePoint probe_time_;
+  TimePoint retry_time_;  // After the services have refused a change of the adoptions.
+  asio::steady_timer timer_;
+};
+
+}  // namespace tocsin

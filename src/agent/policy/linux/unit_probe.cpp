@@ -1,0 +1,27 @@
+#include "agent/policy/unit_probe.h"
+
+#include "common/template_unit.h"
+#include "loader/linux/control_group.h"
+#include "loader/linux/loader_client.h"
+
+namespace tocsin {
+
+std::shared_ptr<void> probe_unit(asio::io_context& io_context, const Config& config,
+                                 const std::string& unit,
+                                 std::function<void(Result<std::string>)> handler) {
+  loader_wire::Request request;
+  request.set_action(loader_wire::Request::CHECK);
+  request.mutable_service()->set_name("adoption");
+  request.mutable_service()->set_unit(unit);
+  return std::make_shared<LoaderCall>(
+      io_context, config.loader_socket, request,
+      [handler = std::move(handler)](const Result<LoaderReply>& reply) {
+        if (!reply) return handler(forward_error(reply));
+        const loader_wire::Response& response = reply->response;
+        if (has_cgroup_processes(response.cgroup_directory()) || is_template_unit(response.unit()))
+          return handler(response.unit());
+        handler(make_error("it does not run"));
+      });
+}
+
+}  // namespace tocsin

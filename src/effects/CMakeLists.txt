@@ -1,0 +1,7 @@
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
+list(FILTER sources EXCLUDE REGEX "/linux/library/[^/]+$")
+tocsin_add_library(effects SOURCES ${sources} DEPENDS tocsin_binding tocsin_call_policy tocsin_sandbox)
+if(NOT WIN32)
+  add_subdirectory(runtime_hooks/linux/library)
+  add_dependencies(tocsin_effects generate_hook_library_image)
+endif()

@@ -1,0 +1,1 @@
+tocsin_add_library(enrolment DEPENDS tocsin_overlay tocsin_roster tocsin_transport)

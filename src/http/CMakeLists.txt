@@ -1,0 +1,6 @@
+if(WIN32)
+  tocsin_add_library(http DEPENDS tocsin_common)
+else()
+  pkg_check_modules(HTTPLIB REQUIRED IMPORTED_TARGET cpp-httplib)
+  tocsin_add_library(http DEPENDS tocsin_common PkgConfig::HTTPLIB)
+endif()

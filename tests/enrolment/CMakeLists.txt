@@ -1,0 +1,1 @@
+tocsin_add_tests(enrolment DEPENDS tocsin_enrolment)

@@ -1,0 +1,1 @@
+tocsin_add_tests(supervisor DEPENDS tocsin_supervisor)

@@ -1,0 +1,1 @@
+tocsin_add_tests(tls DEPENDS tocsin_tls)

@@ -1,0 +1,6 @@
+include(../common/module.cmake)
+foreach(name haproxy library mosquitto pam snmpd)
+  tocsin_add_toy_module(${name}-parcel)
+endforeach()
+tocsin_add_toy_module(node-parcel /usr/include/node)
+tocsin_add_toy_module(postgresql-log-parcel /usr/include/postgresql/15/server)
