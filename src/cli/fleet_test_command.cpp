@@ -172,7 +172,7 @@ std::pair<std::string_view, std::string> describe_failure(const HostOutcome& out
     case HostState::NoAnswer:
       return {"no_answer", "its agent is stopped or cut off, or its site's answers are limited"};
     case HostState::NotReached:
-      return {"not_reached", "it did not get or accept the alert, or is older than version 0.6.0"};
+      return {"not_reached", "it did not get or accept the alert, or is older than version 0.7.0"};
     case HostState::Running:
       return {"timeout", "its sandbox or disk did not finish within --timeout"};
     case HostState::SandboxFailed:

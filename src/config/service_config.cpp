@@ -10,10 +10,10 @@ namespace tocsin {
 namespace {
 
 constexpr std::string_view kWrapperUpgradeStep =
-    "version 0.6.0 has removed `tocsin exec`: delete this table and the unit's drop-in file "
+    "version 0.7.0 has removed `tocsin exec`: delete this table and the unit's drop-in file "
     "tocsin.conf, restart the unit, and run `tocsin service adopt UNIT --apply`";
 
-// The kernel path shows the service its clients, which a transparent proxy did before 0.6.0.
+// The kernel path shows the service its clients, which a transparent proxy did before 0.7.0.
 bool is_transparent(TableReader& reader) {
   return reader.has_text("client_address", "transparent");
 }
@@ -266,7 +266,7 @@ void convert_transparent_command(TableReader& reader, ServiceConfig& service) {
     if (bound_port == listen.port) return;
     reader.report_error(
         "client_address",
-        fmt::format(R"(selects data_path="kernel" since version 0.6.0, so make the command bind )"
+        fmt::format(R"(selects data_path="kernel" since version 0.7.0, so make the command bind )"
                     R"(listen="{}" instead of port={}, and delete backend, backend_port and )"
                     "service_port",
                     to_string(listen), bound_port));
@@ -294,7 +294,7 @@ void convert_transparent_command(TableReader& reader, ServiceConfig& service) {
   if (!service.guard.allow.empty() && service.guard.mode == GuardMode::Observe) {
     reader.report_error(
         "client_address",
-        R"(selects data_path="kernel" since version 0.6.0, where mode="observe" refuses no client: )"
+        R"(selects data_path="kernel" since version 0.7.0, where mode="observe" refuses no client: )"
         R"(restrict them in the service, and replace this key by data_path="kernel")");
   }
 }

@@ -141,7 +141,7 @@ def upgrade_tocsin(host, name):
     """The unit keeps its run, and no request fails meanwhile."""
     run = host.describe_run(DAEMONS[name].unit)
     with ThreadPoolExecutor(1) as executor:
-        script = "/var/lib/dpkg/info/tocsin.postinst configure 0.6.0"
+        script = "/var/lib/dpkg/info/tocsin.postinst configure 0.7.0"
         upgrade = executor.submit(host.run_shell, script)
         while not upgrade.done():
             assert is_answering(host, name)
