@@ -330,3 +330,9 @@ static __always_inline int is_server_socket(const struct Service* service, struc
          classify_port(&service->control->policy, kIpProtocolUdp, socket->src_port) !=
              kUnlistedPort;
 }
+
+// Whether a client in the service's own cgroup has sent the packet.
+static __always_inline int is_own_packet(const struct Service* service,
+                                         const struct __sk_buff* skb) {
+  return skb->mark == service->attachment->own_mark;
+}
