@@ -178,6 +178,7 @@ int filter_input(struct __sk_buff* skb) {
   }
   const int is_admitted =
       enforce_policy(&service, skb, &packet, follow_firewall(&service, &packet));
+  clear_tags(&service, skb);
   if (!is_admitted || (packet.tcp_flags & kTcpSyn) || !may_have_selector(socket->src_port))
     correct_selector(make_packet_key(get_socket_namespace(skb), &packet), state->attachment_id);
   if (!is_admitted) return kDropPacket;
@@ -205,7 +206,7 @@ static __noinline void mark_own_packet(const struct Service* service, struct __s
       parse_packet(skb, 1, &packet) && may_have_selector(packet.flow.service_port) &&
       select_service(make_packet_key(get_socket_namespace(skb), &packet)) ==
           service->attachment->attachment_id)
-    skb->mark = service->attachment->own_mark;
+    skb->priority = service->attachment->own_mark;
 }
 
 SEC("cgroup_skb/egress")

@@ -334,5 +334,20 @@ static __always_inline int is_server_socket(const struct Service* service, struc
 // Whether a client in the service's own cgroup has sent the packet.
 static __always_inline int is_own_packet(const struct Service* service,
                                          const struct __sk_buff* skb) {
-  return skb->mark == service->attachment->own_mark;
+  return skb->priority == service->attachment->own_mark;
+}
+
+// Whether the service's guard has accepted the packet.
+static __always_inline int has_guard_verdict(const struct Service* service,
+                                             const struct __sk_buff* skb) {
+  const __u32 tag = service->attachment->verdict_mark;
+  return skb->mark == tag || skb->priority == tag;
+}
+
+// The service must not learn the values. Call it last, because is_own_packet reads them too.
+static __always_inline void clear_tags(const struct Service* service, struct __sk_buff* skb) {
+  const struct AttachmentRecord* attachment = service->attachment;
+  if (skb->mark == attachment->verdict_mark) skb->mark = 0;
+  if (skb->priority == attachment->verdict_mark || skb->priority == attachment->own_mark)
+    skb->priority = 0;
 }
