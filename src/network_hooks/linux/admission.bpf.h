@@ -113,8 +113,7 @@ static __always_inline int must_queue_packet(const struct Service* service,
                                              const struct PacketHeader* packet) {
   if (service->control->queues_datagrams && packet->protocol == kIpProtocolUdp) return 1;
   // The loader has injected it.
-  if (packet->protocol == kIpProtocolUdp && skb->mark == service->attachment->verdict_mark)
-    return 0;
+  if (packet->protocol == kIpProtocolUdp && has_guard_verdict(service, skb)) return 0;
   if (is_enforced(service) && admit_packet(service, skb, packet) >= kScreen) return 1;
   if (reserve_release_order(service, skb, packet)) return 1;
   if (!is_enforced(service) || !is_connection_request(packet) || is_own_packet(service, skb))
@@ -136,8 +135,7 @@ static __noinline int enforce_policy(const struct Service* service, struct __sk_
                                      const struct PacketHeader* packet, int has_passed_firewall) {
   struct ServiceCounters* counters = &service->control->counters;
   const enum Admission admission = admit_packet(service, skb, packet);
-  const int has_verdict = skb->mark == service->attachment->verdict_mark;
-  if (has_verdict) skb->mark = 0;
+  const int has_verdict = has_guard_verdict(service, skb);
   if (!is_enforced(service)) {
     if (admission == kHold && !(packet->tcp_flags & (kTcpSyn | kTcpReset)))
       __sync_fetch_and_add(&counters->would_hold_count, 1);
@@ -147,7 +145,6 @@ static __noinline int enforce_policy(const struct Service* service, struct __sk_
     __sync_fetch_and_add(&counters->denied_count, 1);
     return 0;
   }
-  if (is_own_packet(service, skb)) skb->mark = 0;
   if (admission == kBypass && !has_verdict && packet->payload_length)
     __sync_fetch_and_add(&counters->bypassed_packet_count, 1);
   // A verdict precedes any closure. TCP sends its segment again, but a datagram would be lost.

@@ -27,7 +27,7 @@ bool inject_packet(ByteView packet, const FlowKey& flow, std::uint32_t interface
   destination.port(0);
   const FileDescriptor sender(
       socket(destination.data()->sa_family, SOCK_RAW | SOCK_CLOEXEC | SOCK_NONBLOCK, IPPROTO_RAW));
-  setsockopt(sender.get(), SOL_SOCKET, SO_MARK, &mark, sizeof(mark));
+  setsockopt(sender.get(), SOL_SOCKET, SO_PRIORITY, &mark, sizeof(mark));
   return sendto(sender.get(), packet.data(), packet.size(), 0, destination.data(),
                 destination.size()) >= 0;
 }

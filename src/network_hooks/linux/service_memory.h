@@ -9,7 +9,7 @@
 // NOLINTBEGIN(modernize-avoid-c-arrays, performance-enum-size)
 enum {
   // Increment it after a release with any change of a map or of relay_protocol.h. See pin_layout.h.
-  kLayoutVersion = 1,
+  kLayoutVersion = 2,
   kBlockDataBytes = 128 << 10,
   kBlockRecordCount = 512,
   kMaxRecordBytes = 8 << 10,     // A longer payload has several records.

@@ -8,6 +8,7 @@
 
 #include "network_hooks/linux/flow_key.h"
 #include "network_hooks/linux/paced_release.h"
+#include "network_hooks/linux/socket_registration.h"
 #include "platform/clock.h"
 #include "platform/descriptor_transfer.h"
 #include "process_hooks/linux/kernel_abi.h"
@@ -23,13 +24,6 @@ constexpr int kChannelBufferBytes = 1 << 20;
 
 ByteView get_reply_bytes(std::span<const RelayReply> replies) {
   return {reinterpret_cast<const char*>(replies.data()), replies.size_bytes()};
-}
-
-SelectorKey make_selector_key(const NetworkNamespace& network, std::uint32_t protocol,
-                              const std::array<std::uint32_t, 4>& address, std::uint16_t port) {
-  SelectorKey key{network.get_cookie(), {}, port, protocol};
-  std::ranges::copy(address, key.address);
-  return key;
 }
 
 }  // namespace
@@ -56,11 +50,10 @@ Result<FileDescriptor> ServiceRelay::attach_guard(const NetworkAttachment& attac
                        : FileDescriptor(fcntl(attachment.network_namespace, F_DUPFD_CLOEXEC, 0))));
   default_namespace_ = std::move(network);
   on_activation_ = attachment.on_activation;
-  reservations_.clear();
-  for (const auto& [protocol, address, port] : attachment.activated_ports)
-    reservations_.push_back(make_selector_key(*default_namespace_, protocol, address, port));
+  reservations_ = attachment.activated_ports;
   if (!reservations_.empty()) TOCSIN_RETURN_IF_ERROR(add_queue(default_namespace_));
-  TOCSIN_RETURN_IF_ERROR(programs_.set_reservations(maps_.record.attachment_id, reservations_));
+  TOCSIN_RETURN_IF_ERROR(
+      reserve_ports(programs_, maps_.record.attachment_id, *default_namespace_, reservations_));
   TOCSIN_RETURN_IF_ERROR(scan_health_ = scan_sockets());
   std::array<int, 2> ends{};
   if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_NONBLOCK | SOCK_CLOEXEC, 0, ends.data()) != 0)
@@ -122,9 +115,7 @@ void ServiceRelay::handle_packet_request(const RelayRequest& request, ByteView p
   auto& [network, packets] = entry->second;
   const std::optional<PacketHeader> header = parse_input_packet(packet, packet.size());
   const bool is_own =
-      header && programs_.select_service(make_selector_key(
-                    *network, header->protocol, std::to_array(header->flow.service_address),
-                    header->flow.service_port)) == maps_.record.attachment_id;
+      header && is_service_address(programs_, maps_.record.attachment_id, *network, *header);
   if (request.type == RelayRequest::Type::AcceptReplacement) {
     const auto packet_id = static_cast<std::uint32_t>(request.id);
     if (!is_own || packet.size() > kQueueCopyBytes) return packets.drop_packet(packet_id);
@@ -146,7 +137,7 @@ void ServiceRelay::confirm_request(const RelayRequest& request) {
 void ServiceRelay::activate_service(std::uint16_t port) {
   const TimePoint current_time = get_current_time();
   if (!on_activation_ || current_time < next_activation_time_ ||
-      std::ranges::count(reservations_, port, &SelectorKey::port) == 0)
+      std::ranges::count(reservations_, port, &ActivatedPort::port) == 0)
     return;
   next_activation_time_ = current_time + kMinActivationInterval;
   on_activation_();
@@ -234,12 +225,13 @@ Result<> ServiceRelay::scan_sockets() {
   for (auto& [inode, file] : scan.network_namespaces) {
     TOCSIN_ASSIGN_OR_RETURN(network, open_namespace(std::move(file)));
     TOCSIN_RETURN_IF_ERROR(add_queue(network));
-    TOCSIN_RETURN_IF_ERROR(register_sockets(*network, scan));
+    TOCSIN_RETURN_IF_ERROR(register_sockets(programs_, maps_.record.attachment_id, *network, scan));
     cookies.insert(network->get_cookie());
   }
   // A service with a private network can have activated sockets of the host.
   if (!cookies.contains(default_namespace_->get_cookie())) {
-    TOCSIN_ASSIGN_OR_RETURN(has_socket, register_sockets(*default_namespace_, scan));
+    TOCSIN_ASSIGN_OR_RETURN(has_socket, register_sockets(programs_, maps_.record.attachment_id,
+                                                         *default_namespace_, scan));
     if (has_socket || !reservations_.empty()) {
       TOCSIN_RETURN_IF_ERROR(add_queue(default_namespace_));
       cookies.insert(default_namespace_->get_cookie());
@@ -270,54 +262,6 @@ Result<std::shared_ptr<NetworkNamespace>> ServiceRelay::open_namespace(FileDescr
   auto shared_network = std::make_shared<NetworkNamespace>(std::move(network));
   entry = shared_network;
   return shared_network;
-}
-
-Result<bool> ServiceRelay::register_sockets(const NetworkNamespace& network,
-                                            const ProcessScan& scan) const {
-  const std::uint32_t attachment_id = maps_.record.attachment_id;
-  const auto claim_if_foreign = [&](const SocketEntry& entry) {
-    const auto holder = scan.sockets.find(entry.inode);
-    if (holder == scan.sockets.end() || scan.cgroup_ids.contains(entry.cgroup_id)) return false;
-    programs_.claim_socket(duplicate_socket(holder->second, entry.inode).get(), attachment_id);
-    return true;
-  };
-  TOCSIN_ASSIGN_OR_RETURN(servers, list_server_sockets(network.get_diagnostics_socket()));
-  std::erase_if(servers, [&](const auto& entry) { return !scan.sockets.contains(entry.inode); });
-  std::set<std::uint16_t> claimed_ports;
-  for (const SocketEntry& entry : servers) {
-    if (claim_if_foreign(entry) && entry.protocol == kIpProtocolTcp)
-      claimed_ports.insert(entry.port);
-  }
-  TOCSIN_RETURN_IF_ERROR(add_selectors(network, servers));
-  // Only the later connections of a claimed listener inherit its state.
-  if (!claimed_ports.empty()) {
-    TOCSIN_ASSIGN_OR_RETURN(connections, list_tcp_connections(network.get_diagnostics_socket()));
-    for (const SocketEntry& entry : connections) {
-      if (claimed_ports.contains(entry.port)) claim_if_foreign(entry);
-    }
-  }
-  return !servers.empty();
-}
-
-// A socket may have closed since it was listed, and another program may have bound its address.
-// The second list shows a closure before the pending selector, and the bind hook sees a later one.
-Result<> ServiceRelay::add_selectors(const NetworkNamespace& network,
-                                     std::vector<SocketEntry> servers) const {
-  const auto make_key = [&](const SocketEntry& entry) {
-    return make_selector_key(network, entry.protocol, entry.address, entry.port);
-  };
-  std::erase_if(servers, [&](const auto& entry) {
-    return !programs_.add_pending_selector(make_key(entry), maps_.record.attachment_id);
-  });
-  if (servers.empty()) return {};
-  TOCSIN_ASSIGN_OR_RETURN(entries, list_server_sockets(network.get_diagnostics_socket()));
-  std::set<std::uint64_t> inodes;
-  for (const SocketEntry& entry : entries) inodes.insert(entry.inode);
-  for (const SocketEntry& entry : servers) {
-    if (inodes.contains(entry.inode))
-      programs_.settle_selector(make_key(entry), maps_.record.attachment_id);
-  }
-  return {};
 }
 
 Result<> ServiceRelay::add_queue(const std::shared_ptr<NetworkNamespace>& network) {

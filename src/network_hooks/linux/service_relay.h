@@ -59,11 +59,6 @@ class ServiceRelay {
   void scan_if_due();
   [[nodiscard]] Result<> scan_sockets();
   [[nodiscard]] Result<std::shared_ptr<NetworkNamespace>> open_namespace(FileDescriptor file) const;
-  // Returns whether the service has a server socket there.
-  [[nodiscard]] Result<bool> register_sockets(const NetworkNamespace& network,
-                                              const ProcessScan& scan) const;
-  [[nodiscard]] Result<> add_selectors(const NetworkNamespace& network,
-                                       std::vector<SocketEntry> servers) const;
   [[nodiscard]] Result<> add_queue(const std::shared_ptr<NetworkNamespace>& network);
 
   const KernelPrograms& programs_;
@@ -74,7 +69,7 @@ class ServiceRelay {
   std::shared_ptr<NetworkNamespace> default_namespace_;
   std::map<std::uint64_t, Queue> queues_;  // By namespace cookie.
   FileDescriptor channel_;
-  std::vector<SelectorKey> reservations_;
+  std::vector<ActivatedPort> reservations_;
   std::function<void()> on_activation_;
   TimePoint next_activation_time_;
   bool is_scan_requested_ = false;
