@@ -7,15 +7,13 @@ import pytest
 from harness.cluster import BINARY_DIRECTORY, ROOT_DIRECTORY, Cluster
 from harness.releases import get_release_directory
 
-DRILL_GROUP_COUNT = 3
-
 
 @pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(items):
-    """A drill has timing limits and needs several cores, so only a few run at once."""
-    drills = [item for item in items if item.path.name.startswith("test_drill")]
-    for index, item in enumerate(drills):
-        item.add_marker(pytest.mark.xdist_group(f"drills-{index % DRILL_GROUP_COUNT}"))
+    """A drill has timing limits and needs several cores."""
+    for item in items:
+        if item.path.name.startswith("test_drill"):
+            item.add_marker(pytest.mark.needs_free_cores)
 
 
 def build_package(tmp_path_factory, name, source_directory, binary_directory):

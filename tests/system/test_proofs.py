@@ -532,6 +532,7 @@ def test_program_that_the_service_opens_first_is_proved(start_toy):
         pytest.param("for(;;)", "10s", id="loop-until-timeout"),
     ],
 )
+@pytest.mark.needs_free_cores
 def test_patch_that_stalls_an_old_alert_does_not_keep_the_service_closed(
     start_hosts, tmp_path, delay, cpu_limit
 ):

@@ -45,6 +45,7 @@ def get_guard_status(host):
     return host.get_service_status()["guard"]
 
 
+@pytest.mark.needs_free_cores
 def test_flow_loses_only_its_variant(host):
     with socket.socket(type=socket.SOCK_DGRAM) as sender:
         for index in range(4000):

@@ -145,6 +145,7 @@ def test_screening_passes_a_request_that_starts_an_hourly_job(start_toy, flags):
     assert get_guard_status(host)["inconclusive_count"] == 0
 
 
+@pytest.mark.needs_free_cores
 def test_screening_passes_requests_that_start_a_job_that_catches_up_each_minute(start_toy):
     host, *peers = start_toy("minutely_job.c", host_count=3, gate_policy="screen")
     for peer in peers:
