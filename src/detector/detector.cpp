@@ -41,10 +41,6 @@ constexpr Duration kMinNameSearchInterval = 500ms;
 constexpr int kNameSearchIdleFactor = 4;
 // One input can crash several tasks, which are reported after the input has been found.
 constexpr Duration kCrashAftermath = 2s;
-// After the most likely sessions, the search for a crash continues through the log for this long.
-constexpr Duration kMaxSearchDuration = 3s;
-// However slow the host is, it ends only after this many candidates.
-constexpr std::size_t kMinSearchedCandidateCount = 256;
 // An analysis of the suspects that takes longer gets a copy of the log, which a busy service
 // overwrites.
 constexpr Duration kLogRetentionDelay = 20ms;
@@ -490,9 +486,6 @@ class Detector::Implementation : public std::enable_shared_from_this<Implementat
     const EventBatch& events = search_->get_events();
     const auto source =
         events.crash_count > 0 ? DetectionSource::CrashMonitor : DetectionSource::ExecMonitor;
-    if (get_current_time() > search_start_time_ + kMaxSearchDuration &&
-        search_->count_taken_candidates() >= kMinSearchedCandidateCount)
-      search_->drop_remaining_sessions();
     const std::size_t event_count = search_->get_unexplained_count();
     run_analysis({search_->take_candidates(), source, false, event_count, events.exec_signatures},
                  std::bind_front(&Implementation::apply_analysis, this, counters_.search_count));

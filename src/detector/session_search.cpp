@@ -112,7 +112,6 @@ std::vector<Candidate> SessionSearch::take_candidates() {
        candidates_.pop_front()) {
     candidates.push_back(std::move(candidates_.front()));
   }
-  taken_candidate_count_ += candidates.size();
   return candidates;
 }
 

@@ -45,7 +45,8 @@ class ExaminedSessions {
 // The search of the guard's session log for the causes of one batch of events. It splits the most
 // likely sessions into small analysis jobs, so that checks can run between them. No I/O.
 // It ends once every event is explained. A session that reaches a known bug may be left from an
-// earlier event, so the sessions with later input are examined too.
+// earlier event, so the sessions with later input are examined too. Only the size of the log bounds
+// the search for a crash, so its result does not depend on the speed of the host.
 class SessionSearch {
  public:
   static constexpr std::size_t kMaxCrashSessionCount = 128;
@@ -64,9 +65,6 @@ class SessionSearch {
   [[nodiscard]] bool is_finished() const { return candidates_.empty(); }
   // Removes the candidates of the next job.
   [[nodiscard]] std::vector<Candidate> take_candidates();
-  [[nodiscard]] std::size_t count_taken_candidates() const { return taken_candidate_count_; }
-  // Limits the search to its current candidates.
-  void drop_remaining_sessions() { remaining_sessions_.clear(); }
   [[nodiscard]] SessionList list_unexamined_sessions() const;
   void apply_result(const std::vector<Candidate>& candidates, const AnalysisResult& result);
 
@@ -96,7 +94,6 @@ class SessionSearch {
   std::set<SessionKey> suspect_keys_;  // They have had their candidates.
   std::deque<Candidate> candidates_;
   std::size_t unexplained_count_;
-  std::size_t taken_candidate_count_ = 0;
   TimePoint earliest_known_bug_time_ = TimePoint::max();  // A session's last_input_time.
   SessionList leading_sessions_;
   // For join_preceding_sessions, which is tried once no single session has explained a crash.
