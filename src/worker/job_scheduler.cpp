@@ -401,6 +401,8 @@ void JobScheduler::finish_attempt(Worker& worker, WorkerReport report, bool is_w
   }
   if (report.result.check.verdict == Verdict::Inconclusive && !job.is_filter_pending &&
       prepare_retry(job, report.has_exceeded_budget, is_worker_lost)) {
+    status_.counters.at(static_cast<std::size_t>(job.kind)).repeated_run_count +=
+        report.native_run_count + report.traced_run_count;
     enqueue_job(std::move(job));
   } else {
     deliver_report(job, std::move(report));

@@ -55,6 +55,7 @@ struct JobCounters {
   std::uint64_t inconclusive_count = 0;  // Jobs that ended without a verdict.
   std::uint64_t native_run_count = 0;
   std::uint64_t traced_run_count = 0;
+  std::uint64_t repeated_run_count = 0;  // Of both kinds, in attempts that had to be repeated.
 };
 
 struct WorkerPoolStatus {

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <thread>
+
 #include "guard/inspection/session_log.h"
 #include "tests/verifier/pool_fixture.h"
 
@@ -133,6 +135,19 @@ TEST(CrashMonitor, finds_answered_session_behind_many_later_ones) {
   EXPECT_EQ(fixture.detections.size(), 1);
 }
 
+TEST(CrashMonitor, searches_the_whole_log_although_the_agent_stalls) {
+  DetectorFixture fixture;
+  fixture.log_session(freight::build_label_trigger());
+  for (int count = 0; count < 500; ++count) {
+    fixture.last_session->is_answered = true;
+    fixture.log_benign_sessions(1);
+  }
+  fixture.detector.report_crash(std::nullopt);
+  std::this_thread::sleep_for(std::chrono::milliseconds(3100));  // The stall.
+  fixture.run_until([&] { return !fixture.detector.is_analysing(); });
+  EXPECT_EQ(fixture.detections.size(), 1);
+}
+
 TEST(CrashMonitor, finds_session_that_leaves_the_log_while_another_search_runs) {
   DetectorFixture fixture;
   fixture.log_benign_sessions(1);
@@ -200,7 +215,7 @@ TEST(CrashMonitor, overwrites_values_without_a_trial_of_their_own) {
   fixture.detector.report_crash(freight::kUnmappedAddress);
   fixture.wait_for_detections(1);
   // The recorded input, its challenge with filler, and the watch that names the recorded one's bug.
-  EXPECT_EQ(fixture.get_counters(JobKind::Analysis).native_run_count, 3);
+  EXPECT_EQ(fixture.count_runs(JobKind::Analysis), 3);
   const Alert& alert = fixture.detections[0].finding.alert;
   EXPECT_THAT(alert.messages,
               testing::ElementsAre(Not(testing::AnyOf(HasSubstr("secret"), HasSubstr("hidden")))));
@@ -215,7 +230,7 @@ TEST(CrashMonitor, raises_nothing_for_plain_crash_and_replays_each_session_once)
     fixture.analyse_crash();
   }
   EXPECT_TRUE(fixture.detections.empty());
-  EXPECT_EQ(fixture.get_counters(JobKind::Analysis).native_run_count, 5);
+  EXPECT_EQ(fixture.count_runs(JobKind::Analysis), 5);
 }
 
 TEST(CrashMonitor, raises_one_alert_for_each_bug_in_burst_of_crashes) {

@@ -98,8 +98,10 @@ struct PoolFixture {
     return pool.get_status().counters.at(static_cast<std::size_t>(kind));
   }
 
+  // Counts each job's last attempt, because a stall of the CPU makes the pool repeat a job.
   [[nodiscard]] std::uint64_t count_runs(JobKind kind) const {
-    return get_counters(kind).native_run_count + get_counters(kind).traced_run_count;
+    const JobCounters counters = get_counters(kind);
+    return counters.native_run_count + counters.traced_run_count - counters.repeated_run_count;
   }
 
   asio::io_context io_context;
