@@ -135,9 +135,10 @@ class Host:
         settings.update(toy.get_service_settings(TOY_DIRECTORY, self.listen, patched), **overrides)
         self.add_service(**settings)
 
-    def start(self) -> None:
+    def start(self, wrapper: Sequence[str] = ()) -> None:
         # setpriv makes the kernel kill the agent if this process dies.
-        command = ["setpriv", "--pdeathsig=KILL", str(TOCSIN), "agent", "-c", str(self.config_path)]
+        command = ["setpriv", "--pdeathsig=KILL", *wrapper]
+        command += [str(TOCSIN), "agent", "-c", str(self.config_path)]
         with self.log_path.open("ab") as log:
             self.process = subprocess.Popen(command, stdout=log, stderr=log)
 

@@ -5,6 +5,7 @@ import resource
 import shutil
 import signal
 import socket
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -13,6 +14,7 @@ from harness.cluster import (
     TIMEOUT_SECONDS,
     TOY_DIRECTORY,
     is_process_running,
+    list_descendant_pids,
     wait_until,
 )
 from tests.system.freight import FREIGHT, assert_serves_benign_sessions, send_trigger
@@ -137,6 +139,7 @@ def test_server_saves_although_its_wrapper_defers_a_trap(service, shell, pipelin
 WRAPPER_SCRIPTS = {
     "forwarding": '"$@" & trap "kill $!" TERM; wait; wait',
     "polling": '"$@" & trap "kill $!; wait; exit" TERM; while sleep 0.2; do :; done',
+    "fast-polling": '"$@" & trap "kill $!; wait; exit" TERM; while sleep 0.001; do :; done',
     "ignoring": 'trap "" TERM; "$@"; exit',
     "subshell": 'trap : TERM; (trap : TERM; "$@"; exit); exit',
     "substitution": 'trap : TERM; output=$("$@"); exit',
@@ -153,6 +156,35 @@ def test_server_gets_one_sigterm_whatever_its_wrapper_does(service, shell, kind)
     service.host.run("service", "restart", "store")
     service.wait_for_start(2)
     assert service.read_log() == CLEAN_RESTART
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="the test creates a PID namespace")
+@pytest.mark.parametrize("shell", ["dash", "bash"])
+def test_server_gets_one_sigterm_after_a_wraparound_of_process_ids(service, shell):
+    host = service.host
+    command = service.make_command(
+        script=f"""exec {shell} -c '{WRAPPER_SCRIPTS["polling"]}' wrapper "$@" """
+    )
+    host.add_service(name="store", listen=host.listen, command=command, stop_timeout="5s")
+    # The file belongs to the writer's PID namespace.
+    set_last_id = "echo {} >/proc/sys/kernel/ns_last_pid".format
+    namespace = ["unshare", "--pid", "--mount-proc", "--kill-child"]
+    host.start([*namespace, "sh", "-c", set_last_id(20000) + '; "$@"; exit', "sh"])
+    host.wait_until_serving()
+
+    def list_sleep_ids():
+        pids = list_descendant_pids(host.process.pid)
+        return {pid for pid in pids if read_process_name(pid) == "sleep"}
+
+    init_pid = list_descendant_pids(host.process.pid)[0]
+    subprocess.run(["nsenter", f"-t{init_pid}", "--pid", "sh", "-c", set_last_id(500)], check=True)
+    for _ in range(2):  # The first new one may have got its ID before the write.
+        earlier_ids = wait_until(list_sleep_ids)
+        wait_until(lambda: list_sleep_ids() - earlier_ids)
+    host.run("service", "restart", "store")
+    service.wait_for_start(2)
+    assert service.read_log() == CLEAN_RESTART
+    host.stop()
 
 
 def test_second_daemon_saves_although_the_wrapper_withholds_sigterm(service):

@@ -31,7 +31,14 @@ std::uint64_t parse_number(std::string_view text, int base = 10) {
 
 std::optional<ServiceProcess> read_process(int process_id) {
   // The numbers of proc_pid_stat(5). The name, field 2, can contain any character.
-  enum Field : std::uint8_t { State = 3, StartTime = 22, Stack = 28, ArgStart = 48, ArgEnd = 49 };
+  enum Field : std::uint8_t {
+    State = 3,
+    Parent = 4,
+    StartTime = 22,
+    Stack = 28,
+    ArgStart = 48,
+    ArgEnd = 49
+  };
   std::error_code error;
   for (std::filesystem::directory_iterator task(fmt::format("/proc/{}/task", process_id), error),
        end;
@@ -46,7 +53,8 @@ std::optional<ServiceProcess> read_process(int process_id) {
                           TimePoint(tick * static_cast<std::int64_t>(get_field(StartTime) + 1)),
                           get_field(ArgStart),
                           get_field(ArgEnd),
-                          get_field(Stack)};
+                          get_field(Stack),
+                          static_cast<int>(get_field(Parent))};
   }
   return std::nullopt;
 }
@@ -107,8 +115,15 @@ std::vector<ServiceProcess> sample_processes(const Path& cgroup_directory) {
   for (const int process_id : list_cgroup_processes(cgroup_directory)) {
     if (const auto process = read_process(process_id)) processes.push_back(*process);
   }
-  std::ranges::sort(processes, {}, [](const ServiceProcess& process) {
-    return std::pair(process.start_time, process.process_id);
+  // Within a clock tick a parent precedes its children. IDs wrap around, so they show no order.
+  std::map<int, int> parent_ids;
+  for (const ServiceProcess& process : processes)
+    parent_ids[process.process_id] = process.parent_id;
+  std::ranges::stable_sort(processes, {}, [&](const ServiceProcess& process) {
+    std::size_t depth = 0;
+    for (int id = process.parent_id; parent_ids.contains(id) && depth < parent_ids.size(); ++depth)
+      id = parent_ids.at(id);
+    return std::pair(process.start_time, depth);
   });
   std::map<std::uint64_t, std::size_t> counts_by_family;
   std::erase_if(processes, [&](const ServiceProcess& process) {

@@ -22,6 +22,7 @@ struct ServiceProcess {
   std::uint64_t arguments_address = 0;
   std::uint64_t arguments_end = 0;
   std::uint64_t stack_address = 0;  // Of argc.
+  int parent_id = 0;
 };
 
 // Returns the oldest few processes of each family in the cgroup, oldest first.

@@ -79,6 +79,7 @@ std::optional<ProcessEnd> ServiceProcesses::observe_termination(const TaskEvent&
   if (is_main) main_id_ = 0;
   if (is_main) main_end_ = end;
   if (task_ids_.empty()) return main_end_.value_or(end);
+  creation_numbers_.erase(event.task_id);
   executed_ids_.erase(event.task_id);
   inheriting_process_ids_.erase(event.task_id);
   ignoring_ids_.erase(event.task_id);
@@ -268,7 +269,13 @@ std::vector<int> ServiceProcesses::list_root_processes() const {
   std::vector<int> process_ids;
   std::ranges::copy_if(task_ids_, std::back_inserter(process_ids),
                        std::bind_front(&ServiceProcesses::is_root_process, this));
+  std::ranges::sort(process_ids, {}, std::bind_front(&ServiceProcesses::get_creation_number, this));
   return process_ids;
+}
+
+std::uint64_t ServiceProcesses::get_creation_number(int task_id) const {
+  const auto entry = creation_numbers_.find(task_id);
+  return entry == creation_numbers_.end() ? UINT64_MAX : entry->second;
 }
 
 void ServiceProcesses::request_termination(Duration stop_timeout) {
@@ -342,10 +349,14 @@ void ServiceProcesses::observe_syscall_stop(int task_id, const Registers& regist
   }
   // A later command is the foreground one, unless it continues a pipeline.
   const auto is_later_command = [&](int id) {
-    return id > child_id && read_status_number(id, "PPid") == task_id && is_process(id) &&
+    return get_creation_number(id) > get_creation_number(child_id) &&
+           read_status_number(id, "PPid") == task_id && is_process(id) &&
            !read_task_link(id, "fd/0").starts_with("pipe:");
   };
-  if (std::ranges::none_of(task_ids_, is_later_command)) terminate_process(child_id);
+  if (std::ranges::any_of(task_ids_, is_later_command)) return;
+  // The foreground command may also have just ended, and the trap then sends a second SIGTERM.
+  overdue_ids_.insert(child_id);
+  terminate_process(child_id);
 }
 
 bool ServiceProcesses::is_repeated_termination(int process_id, bool is_from_supervisor) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -28,6 +29,8 @@ class ServiceProcesses {
       : task_ids_(task_ids), ports_(ports), protocol_(protocol) {}
 
   void set_main_process(int process_id) { main_id_ = process_id; }
+  // Call at the parent's event, so that siblings are in order.
+  void observe_task_creation(int task_id) { creation_numbers_[task_id] = ++creation_count_; }
   void observe_exec(int process_id);
   // Call after a bind, and before a listen.
   void observe_socket(int process_id, int socket, bool is_listen_call);
@@ -48,7 +51,8 @@ class ServiceProcesses {
   // without end.
   [[nodiscard]] bool terminate_unsignalled_server();
   // Call when SIGTERM is about to be delivered. Returns true if it is the supervisor's, and the
-  // process has had one from its parent, or the reverse after terminate_unsignalled_server.
+  // process has had one from its parent, or the reverse if the supervisor has acted for that
+  // parent.
   [[nodiscard]] bool is_repeated_termination(int process_id, bool is_from_supervisor);
   // A shell defers its trap until its foreground command ends. So the syscalls of a server's
   // wrapper are followed after SIGTERM: if it only resumes its wait, that command gets SIGTERM.
@@ -107,7 +111,9 @@ class ServiceProcesses {
   [[nodiscard]] int find_server_branch(int process_id) const;
   [[nodiscard]] bool can_succeed_server(int process_id) const;
   [[nodiscard]] int find_root_ancestor(int process_id) const;
-  [[nodiscard]] std::vector<int> list_root_processes() const;
+  // IDs wrap around, so they do not show the order. A task without its parent's event is the last.
+  [[nodiscard]] std::uint64_t get_creation_number(int task_id) const;
+  [[nodiscard]] std::vector<int> list_root_processes() const;  // The oldest is first.
   void terminate_root_processes();
   void terminate_process(int process_id);
 
@@ -116,6 +122,9 @@ class ServiceProcesses {
   Protocol protocol_;
   ListenerWatch watch_;
   ListenerWatch extra_watch_;  // The listeners after the first.
+
+  std::map<int, std::uint64_t> creation_numbers_;
+  std::uint64_t creation_count_ = 0;
 
   Phase phase_ = Phase::Running;
   int main_id_ = 0;    // 0 if there is none.
@@ -139,7 +148,7 @@ class ServiceProcesses {
   int followed_wrapper_id_ = 0;
   std::set<int> terminated_ids_;  // The supervisor has sent them SIGTERM.
   std::set<int> receiver_ids_;    // They have received SIGTERM from anyone.
-  std::set<int> overdue_ids_;     // terminate_unsignalled_server has sent it in place of a wrapper.
+  std::set<int> overdue_ids_;     // The supervisor has sent it in place of a wrapper.
 
   TimePoint next_check_time_;
   int failed_check_count_ = 0;

@@ -206,7 +206,10 @@ void ServiceRun::handle_event(const TaskEvent& event) {
   if (event.task_id != init_process_id_ && is_ready()) partial_io_resumer_.observe_event(event);
   if (event.is_termination()) return handle_termination(event);
   // A new task's events can precede its parent's, so it may already have been reaped.
-  if (event.is_task_creation() && is_unreaped_task(event.value)) task_ids_.insert(event.value);
+  if (event.is_task_creation() && is_unreaped_task(event.value)) {
+    task_ids_.insert(event.value);
+    processes_.observe_task_creation(event.value);
+  }
   if (event.task_id == init_process_id_) return handle_init_event(event);
   if (filters_.defer_event(event)) return;
   if (!early_events_) return handle_service_event(event);

@@ -23,12 +23,14 @@ std::vector<int> Replica::get_task_ids() const { return sandbox_->get_tasks().ge
 
 std::vector<int> Replica::select_task_per_process() const {
   // The last task is preferred, because a main thread that has exited has no mappings.
-  std::map<int, int> ids_by_process;
-  for (const auto& [id, task] : sandbox_->get_tasks().get_tasks())
-    ids_by_process[task.process_id] = id;
+  std::map<int, std::size_t> indices_by_process;
   std::vector<int> task_ids;
-  task_ids.reserve(ids_by_process.size());
-  for (const auto& [process_id, task_id] : ids_by_process) task_ids.push_back(task_id);
+  for (const int task_id : get_task_ids()) {
+    const auto [entry, is_new] =
+        indices_by_process.try_emplace(get_process_id(task_id), task_ids.size());
+    if (is_new) task_ids.emplace_back();
+    task_ids[entry->second] = task_id;
+  }
   return task_ids;
 }
 

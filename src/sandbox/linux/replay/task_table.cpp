@@ -40,13 +40,14 @@ std::optional<TaskEvent> TaskTable::receive_event(decltype(&poll_task_event) rec
 
 void TaskTable::apply_event(const TaskEvent& event) {
   if (event.is_termination()) {
-    tasks_.erase(event.task_id);
+    remove_task(event.task_id);
   } else if (event.is_task_creation()) {
     add_task(event);
   } else if (event.kind == TaskEventKind::Exec) {
     EmulatedCredentials credentials = tasks_[event.value].credentials;
     credentials.reset_capabilities_for_exec();
-    tasks_.erase(event.value);  // A thread that executes a program takes over its leader's ID.
+    // A thread that executes a program takes over its leader's ID.
+    if (event.value != event.task_id) remove_task(event.value);
     tasks_[event.task_id] = {.process_id = event.task_id, .credentials = credentials};
   }
 }
@@ -54,6 +55,7 @@ void TaskTable::apply_event(const TaskEvent& event) {
 void TaskTable::add_task(const TaskEvent& event) {
   const int task_id = event.value;
   if (task_id == 0) return;  // The parent was killed before the ID could be read.
+  if (!tasks_.contains(task_id)) ordered_ids_.push_back(task_id);
   TracedTask& task = tasks_[task_id];
   task.process_id = task_id;
   if (const auto parent = tasks_.find(event.task_id); parent != tasks_.end()) {
@@ -67,11 +69,9 @@ void TaskTable::add_task(const TaskEvent& event) {
   if (const auto entry = unannounced_events_.extract(task_id)) announced_event_ = entry.mapped();
 }
 
-std::vector<int> TaskTable::get_task_ids() const {
-  std::vector<int> task_ids;
-  task_ids.reserve(tasks_.size());
-  for (const auto& [task_id, task] : tasks_) task_ids.push_back(task_id);
-  return task_ids;
+void TaskTable::remove_task(int task_id) {
+  tasks_.erase(task_id);
+  std::erase(ordered_ids_, task_id);
 }
 
 std::vector<int> TaskTable::get_process_ids() const {
@@ -91,6 +91,7 @@ void TaskTable::kill_sandbox() {
   while (wait_for_task_event(init_process_id_)) {
   }
   tasks_.clear();
+  ordered_ids_.clear();
 }
 
 }  // namespace tocsin

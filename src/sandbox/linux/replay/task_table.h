@@ -35,7 +35,8 @@ class TaskTable {
   }
 
   [[nodiscard]] const std::map<int, TracedTask>& get_tasks() const { return tasks_; }
-  [[nodiscard]] std::vector<int> get_task_ids() const;
+  // Both are in the order of creation, which the IDs do not show once they have wrapped around.
+  [[nodiscard]] std::vector<int> get_task_ids() const { return ordered_ids_; }
   [[nodiscard]] std::vector<int> get_process_ids() const;
   [[nodiscard]] EmulatedCredentials& get_credentials(int id) { return tasks_.at(id).credentials; }
   [[nodiscard]] int get_init_process_id() const { return init_process_id_; }
@@ -49,11 +50,13 @@ class TaskTable {
   [[nodiscard]] std::optional<TaskEvent> receive_event(decltype(&poll_task_event) receive);
   void apply_event(const TaskEvent& event);
   void add_task(const TaskEvent& event);
+  void remove_task(int task_id);
 
   int init_process_id_;
   bool is_init_alive_ = true;
   std::optional<std::uint64_t> drained_generation_;
   std::map<int, TracedTask> tasks_;
+  std::vector<int> ordered_ids_;  // The keys of tasks_.
   std::map<int, TaskEvent> unannounced_events_;
   std::optional<TaskEvent> announced_event_;
 };

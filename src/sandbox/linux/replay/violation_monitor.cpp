@@ -39,7 +39,7 @@ bool can_read_file(const EmulatedCredentials& credentials, const ReplicaFile& fi
 // True unless the task's standard output is a device, or is still that of the service's first task.
 bool has_captured_output(int task_id, const TaskTable& tasks) {
   const unsigned mode = read_file_metadata(Path(fmt::format("/proc/{}/fd/1", task_id))).mode;
-  const int first_task_id = tasks.get_tasks().begin()->first;
+  const int first_task_id = tasks.get_task_ids().front();
   return mode != 0 && !S_ISCHR(mode) &&
          (first_task_id == task_id ||
           read_task_link(task_id, "fd/1") != read_task_link(first_task_id, "fd/1"));
