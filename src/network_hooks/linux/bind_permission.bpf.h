@@ -1,12 +1,13 @@
 // Lets a launched service bind the ports below 1024 that the loader has permitted.
 #pragma once
 
-#include "network_hooks/linux/service_lookup.bpf.h"
+#include "network_hooks/linux/selector_updates.bpf.h"
 
 // In its user namespace, a launched service has no capability over the host's network.
 static __always_inline int permit_bind(struct bpf_sock_addr* request) {
   enum { kPermit = 1, kPermitWithoutCapability = 3, kFirstUnprivilegedPort = 1024 };
   const __u16 port = __builtin_bswap16(request->user_port);
+  register_chosen_port(port);
   if (port == 0 || port >= kFirstUnprivilegedPort) return kPermit;
   const __u64 cgroup_id = bpf_get_current_cgroup_id();
   const __u32* service_id = bpf_map_lookup_elem(&service_cgroups, &cgroup_id);

@@ -16,8 +16,10 @@
 #include <bit>
 #include <cstring>
 #include <memory>
+#include <vector>
 
 #include "network_hooks/linux/netlink_socket.h"
+#include "process_hooks/linux/kernel_abi.h"
 
 namespace tocsin {
 namespace {
@@ -27,8 +29,9 @@ constexpr std::array<int, 2> kFamilies = {NFPROTO_IPV4, NFPROTO_IPV6};
 constexpr std::uint32_t kInputPriority = 1000;
 constexpr const char* kInputChain = "input";
 constexpr const char* kReassemblyChain = "enable_reassembly";
+constexpr const char* kLookupChain = "find_socket";
 
-using MessageBuffer = std::array<nlmsghdr, 128>;
+using MessageBuffer = std::array<nlmsghdr, 1024>;
 
 char* get_bytes(MessageBuffer& buffer) { return reinterpret_cast<char*>(buffer.data()); }
 
@@ -60,12 +63,38 @@ nftnl_expr* make_program_match(int program) {
                         xt_bpf_info_v1{.mode = XT_BPF_MODE_FD_ELF, .fd = program});
 }
 
-nftnl_expr* make_goto(std::uint32_t chain_number) {
+nftnl_expr* make_goto(const std::string& chain_name) {
   nftnl_expr* expression = nftnl_expr_alloc("immediate");
   nftnl_expr_set_u32(expression, NFTNL_EXPR_IMM_DREG, NFT_REG_VERDICT);
   nftnl_expr_set_u32(expression, NFTNL_EXPR_IMM_VERDICT, NFT_GOTO);
-  nftnl_expr_set_str(expression, NFTNL_EXPR_IMM_CHAIN, get_chain_name(chain_number).c_str());
+  nftnl_expr_set_str(expression, NFTNL_EXPR_IMM_CHAIN, chain_name.c_str());
   return expression;
+}
+
+// `direction` is NFTNL_EXPR_META_DREG to read the packet's priority, or NFTNL_EXPR_META_SREG.
+nftnl_expr* make_priority_transfer(std::uint16_t direction, std::uint32_t register_number) {
+  nftnl_expr* expression = nftnl_expr_alloc("meta");
+  nftnl_expr_set_u32(expression, NFTNL_EXPR_META_KEY, NFT_META_PRIORITY);
+  nftnl_expr_set_u32(expression, direction, register_number);
+  return expression;
+}
+
+// A program of the firewall can neither look up a socket nor read a register, so it gets each
+// ancestor of the socket's cgroup in the packet's priority. The rule ends at the first level that
+// does not exist, with the priority restored.
+std::vector<nftnl_expr*> make_cgroup_lookup(int program) {
+  std::vector expressions = {make_priority_transfer(NFTNL_EXPR_META_DREG, NFT_REG_2)};
+  for (std::uint32_t level = 0; level <= kMaxCgroupLevel; ++level) {
+    nftnl_expr* cgroup = nftnl_expr_alloc("socket");
+    nftnl_expr_set_u32(cgroup, NFTNL_EXPR_SOCKET_KEY, NFT_SOCKET_CGROUPV2);
+    nftnl_expr_set_u32(cgroup, NFTNL_EXPR_SOCKET_LEVEL, level);
+    nftnl_expr_set_u32(cgroup, NFTNL_EXPR_SOCKET_DREG, NFT_REG_1);
+    expressions.insert(
+        expressions.end(),
+        {cgroup, make_priority_transfer(NFTNL_EXPR_META_SREG, NFT_REG_1),
+         make_program_match(program), make_priority_transfer(NFTNL_EXPR_META_SREG, NFT_REG_2)});
+  }
+  return expressions;
 }
 
 // Appends the messages for one table to a batch.
@@ -98,8 +127,7 @@ struct TableWriter {
   }
 
   // Takes ownership of the expressions.
-  void add_rule(const std::string& chain_name,
-                std::initializer_list<nftnl_expr*> expressions) const {
+  void add_rule(const std::string& chain_name, const std::vector<nftnl_expr*>& expressions) const {
     append_rule_message(NFT_MSG_NEWRULE, NLM_F_CREATE | NLM_F_APPEND, chain_name, expressions);
   }
 
@@ -109,8 +137,8 @@ struct TableWriter {
     for (auto bit = std::bit_width(chain_number); bit < kServiceIdBitCount; ++bit) {
       const std::uint32_t child = chain_number + (1U << bit);
       add_chain(get_chain_name(child));
-      add_rule(get_chain_name(chain_number),
-               {make_program_match(programs.service_id_bits.at(bit)), make_goto(child)});
+      add_rule(get_chain_name(chain_number), {make_program_match(programs.service_id_bits.at(bit)),
+                                              make_goto(get_chain_name(child))});
     }
   }
 
@@ -119,7 +147,7 @@ struct TableWriter {
   }
 
   void append_rule_message(int type, int flags, const std::string& chain_name,
-                           std::initializer_list<nftnl_expr*> expressions) const {
+                           const std::vector<nftnl_expr*>& expressions) const {
     const std::unique_ptr<nftnl_rule, decltype(&nftnl_rule_free)> rule(nftnl_rule_alloc(),
                                                                        &nftnl_rule_free);
     nftnl_rule_set_str(rule.get(), NFTNL_RULE_TABLE, table_name.c_str());
@@ -153,8 +181,14 @@ Result<FirewallTable> FirewallTable::create(StoredDescriptor socket,
     writer.add_table();
     writer.add_chain(kInputChain);
     writer.add_chain(get_chain_name(0));
+    writer.add_chain(kLookupChain);
+    writer.flush_chain(kLookupChain);
+    writer.add_rule(kLookupChain, make_cgroup_lookup(programs.socket_cgroup));
+    writer.add_rule(kLookupChain,
+                    {make_program_match(programs.held_input), make_goto(get_chain_name(0))});
     writer.flush_chain(kInputChain);
-    writer.add_rule(kInputChain, {make_program_match(programs.held_input), make_goto(0)});
+    writer.add_rule(kInputChain,
+                    {make_program_match(programs.possibly_held_input), make_goto(kLookupChain)});
     writer.set_branches(0, programs);
     if (family != NFPROTO_IPV6) continue;
     // IPv6 fragments pass the input hook one by one, unless a rule such as this one exists.
@@ -197,7 +231,7 @@ Result<> FirewallTable::commit_batch(const Bytes& batch) const {
   if (errno == 0) return {};
   return make_system_error(
       "cannot write the firewall table {}; it needs nftables (CONFIG_NF_TABLES, CONFIG_NFT_COMPAT) "
-      "and the modules xt_bpf, xt_NFQUEUE and xt_socket",
+      "and the modules nft_socket, xt_bpf, xt_NFQUEUE and xt_socket",
       name_);
 }
 

@@ -14,6 +14,8 @@ namespace tocsin {
 
 // The descriptors of the programs that the rules run.
 struct MatchPrograms {
+  int possibly_held_input = -1;
+  int socket_cgroup = -1;
   int held_input = -1;
   std::array<int, kServiceIdBitCount> service_id_bits{};
 };
@@ -21,8 +23,10 @@ struct MatchPrograms {
 // The nftables tables, for IPv4 and IPv6, that send the held packets of one network namespace to
 // their services' queues. Other packets meet one rule, however many services there are.
 //
-// The chains form a binomial tree. A packet in chain N has a service ID whose low bits are N. The
-// chain tests each higher bit, goes to chain N + 2^bit at the first that is set, and otherwise
+// A packet that may have to wait first passes a chain that looks up the cgroup of its socket.
+//
+// The other chains form a binomial tree. A packet in chain N has a service ID whose low bits are N.
+// The chain tests each higher bit, goes to chain N + 2^bit at the first that is set, and otherwise
 // queues the packet for service N.
 //
 // The tables belong to this object's netlink socket: `nft flush ruleset` skips them, no other

@@ -1,12 +1,12 @@
 #include "network_hooks/linux/kernel_programs.h"
 
+#include <arpa/inet.h>
 #include <bpf/bpf.h>
 #include <bpf/libbpf.h>
 #include <fcntl.h>
 #include <sys/mman.h>
 
 #include <algorithm>
-#include <atomic>
 #include <bit>
 
 #include "network_hooks/linux/pin_layout.h"
@@ -95,13 +95,10 @@ Result<std::unique_ptr<KernelPrograms>> KernelPrograms::load(const Path& pin_dir
         "without lockdown=confidentiality",
         pin_directory.string());
   }
-  TOCSIN_ASSIGN_OR_RETURN(
-      port_owners, map_memory(bpf_map__fd(skeleton->maps.network_ports), sizeof(PortOwners)));
   auto programs = std::make_unique<KernelPrograms>();
   programs->pin_directory_ = pin_directory;
   programs->cgroup_root_ = cgroup_root;
   programs->skeleton_ = std::move(skeleton);
-  programs->port_owners_ = std::reinterpret_pointer_cast<PortOwners>(port_owners);
   TOCSIN_RETURN_IF_ERROR(programs->attach_programs());
   retire_other_layouts(pin_directory, 0);
   return programs;
@@ -114,7 +111,8 @@ Result<> KernelPrograms::attach_programs() {
   const auto& programs = skeleton_->progs;
   for (const bpf_program* program :
        {programs.permit_ipv4_bind, programs.permit_ipv6_bind, programs.register_ipv4_socket,
-        programs.register_ipv6_socket, programs.capture_output, programs.filter_input}) {
+        programs.register_ipv6_socket, programs.unregister_socket, programs.capture_output,
+        programs.filter_input}) {
     const Path path =
         get_layout_directory(pin_directory_) / kLinkDirectory / bpf_program__name(program);
     FileDescriptor link(bpf_obj_get(path.c_str()));
@@ -179,6 +177,14 @@ Result<ServiceMaps> KernelPrograms::add_service(const NetworkAttachment& attachm
   return make_service_maps(record, std::move(memory));
 }
 
+void KernelPrograms::complete_attachment(std::uint32_t service_id) const {
+  const int records = bpf_map__fd(skeleton_->maps.network_attachments);
+  AttachmentRecord record{};
+  bpf_map_lookup_elem(records, &service_id, &record);
+  record.is_complete = 1;
+  bpf_map_update_elem(records, &service_id, &record, BPF_ANY);
+}
+
 void KernelPrograms::remove_service(std::uint32_t service_id) const {
   const AttachmentRecord record{};
   bpf_map_update_elem(bpf_map__fd(skeleton_->maps.network_attachments), &service_id, &record,
@@ -205,32 +211,25 @@ bool KernelPrograms::is_attached(std::uint32_t attachment_id) const {
   return attachment_id != 0 && record.attachment_id == attachment_id;
 }
 
-std::uint32_t KernelPrograms::select_service(SelectorKey key) const {
-  const int selectors = bpf_map__fd(skeleton_->maps.network_selectors);
-  std::uint32_t attachment_id = 0;
-  if (bpf_map_lookup_elem(selectors, &key, &attachment_id) == 0) return attachment_id;
-  std::ranges::fill(key.address, 0);
-  bpf_map_lookup_elem(selectors, &key, &attachment_id);
-  return attachment_id;
+// A full selector has no room for the entries of further services.
+bool KernelPrograms::has_selector(SelectorKey key, std::uint32_t attachment_id) const {
+  const auto has_entry = [&] {
+    Selector selector{};
+    bpf_map_lookup_elem(bpf_map__fd(skeleton_->maps.network_selectors), &key, &selector);
+    return std::ranges::count(selector.entries, attachment_id, &SelectorEntry::owner_id) != 0 ||
+           selector.entries[kSelectorEntryCount - 1].owner_id != 0;
+  };
+  if (has_entry()) return true;
+  const bool is_ipv4 =
+      key.address[0] == 0 && key.address[1] == 0 && key.address[2] == htonl(0xffff);
+  std::ranges::copy(is_ipv4 ? kIpv4Wildcard : kIpv6Wildcard, key.address);
+  return has_entry();
 }
 
-bool KernelPrograms::add_pending_selector(const SelectorKey& key,
-                                          std::uint32_t attachment_id) const {
-  const int selectors = bpf_map__fd(skeleton_->maps.network_selectors);
-  std::uint32_t value = 0;
-  bpf_map_lookup_elem(selectors, &key, &value);
-  __u16 no_owner = 0;  // The bind hook ignores such a port.
-  std::atomic_ref(port_owners_->service_ids[key.port])
-      .compare_exchange_strong(no_owner, attachment_id % kServiceIdLimit);
-  if (is_attached(std::exchange(value, kPendingSelector))) return false;
-  return bpf_map_update_elem(selectors, &key, &value, BPF_ANY) == 0;
-}
-
-void KernelPrograms::settle_selector(const SelectorKey& key, std::uint32_t attachment_id) const {
-  const SelectorUpdate update{key, attachment_id};
+void KernelPrograms::update_selector(const SelectorUpdate& update) const {
   bpf_test_run_opts options{
       .sz = sizeof(options), .ctx_in = &update, .ctx_size_in = sizeof(update)};
-  bpf_prog_test_run_opts(bpf_program__fd(skeleton_->progs.settle_selector), &options);
+  bpf_prog_test_run_opts(bpf_program__fd(skeleton_->progs.apply_selector_update), &options);
 }
 
 Result<> KernelPrograms::set_reservations(std::uint32_t attachment_id,
@@ -239,7 +238,7 @@ Result<> KernelPrograms::set_reservations(std::uint32_t attachment_id,
   for (const SelectorKey& key : keys) {
     if (bpf_map_update_elem(reservations, &key, &attachment_id, BPF_ANY) != 0)
       return make_system_error("cannot reserve port={} for a socket unit", key.port);
-    if (add_pending_selector(key, attachment_id)) settle_selector(key, attachment_id);
+    update_selector({key, kExistingSockets, attachment_id});
   }
   remove_reservations(attachment_id % kServiceIdLimit, keys);
   return {};
@@ -283,7 +282,9 @@ Result<> KernelPrograms::check_links() const {
 }
 
 MatchPrograms KernelPrograms::get_match_programs() const {
-  MatchPrograms programs{bpf_program__fd(skeleton_->progs.match_held_input)};
+  MatchPrograms programs{bpf_program__fd(skeleton_->progs.may_hold_input),
+                         bpf_program__fd(skeleton_->progs.record_socket_cgroup),
+                         bpf_program__fd(skeleton_->progs.match_held_input)};
   for (std::size_t bit = 0; bit < kServiceIdBitCount; ++bit) {
     programs.service_id_bits.at(bit) = bpf_program__fd(
         bpf_object__find_program_by_name(skeleton_->obj, fmt::format("match_bit_{}", bit).c_str()));

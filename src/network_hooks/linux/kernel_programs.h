@@ -31,17 +31,15 @@ class KernelPrograms {
 
   // Returns the existing maps of an attached service.
   [[nodiscard]] Result<ServiceMaps> add_service(const NetworkAttachment& attachment) const;
+  // See AttachmentRecord::is_complete.
+  void complete_attachment(std::uint32_t service_id) const;
   void remove_service(std::uint32_t service_id) const;
   // Detaches the service from the hooks of other layouts. Call it once its sockets are registered.
   void finish_takeover(std::uint32_t service_id) const;
 
-  // As the kernel's function of that name.
-  [[nodiscard]] std::uint32_t select_service(SelectorKey key) const;
-  // Returns false if an attached service has the selector. Otherwise call settle_selector, which
-  // does nothing if a socket has been bound to the address meanwhile.
-  [[nodiscard]] bool add_pending_selector(const SelectorKey& key,
-                                          std::uint32_t attachment_id) const;
-  void settle_selector(const SelectorKey& key, std::uint32_t attachment_id) const;
+  // Whether the service has an entry in the selector of the address or of its wildcard.
+  [[nodiscard]] bool has_selector(SelectorKey key, std::uint32_t attachment_id) const;
+  void update_selector(const SelectorUpdate& update) const;
   // See NetworkAttachment::activated_ports.
   [[nodiscard]] Result<> set_reservations(std::uint32_t attachment_id,
                                           std::span<const SelectorKey> keys) const;
@@ -69,7 +67,6 @@ class KernelPrograms {
   Path pin_directory_;
   Path cgroup_root_;
   Skeleton skeleton_;
-  std::shared_ptr<PortOwners> port_owners_;
   std::vector<FileDescriptor> links_;
 };
 

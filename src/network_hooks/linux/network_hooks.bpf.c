@@ -1,10 +1,12 @@
 // The hooks of the kernel data path (docs/data-path.md). In the order in which input meets them:
-// - match_held_input, in the firewall, sends input that must wait to its service's queue.
+// - may_hold_input, in the firewall, passes what would wait for none of the port's services.
+// - match_held_input sends input that must wait to the queue of its socket's service.
 // - filter_input, at the socket, drops such input unless the guard has accepted it, and captures
 //   the rest. It depends on no process and on no firewall rule.
 #include "network_hooks/linux/admission.bpf.h"
 #include "network_hooks/linux/bind_permission.bpf.h"
 #include "network_hooks/linux/capture.bpf.h"
+#include "network_hooks/linux/packet_owner.bpf.h"
 #include "network_hooks/linux/selector_updates.bpf.h"
 #include "network_hooks/linux/waiting_input.bpf.h"
 
@@ -75,54 +77,79 @@ static __always_inline int follow_firewall(struct Service* service,
   return has_passed;
 }
 
-static __noinline __u32 select_packet_service(struct __sk_buff* skb,
-                                              const struct PacketHeader* packet) {
-  return select_service(make_packet_key(get_device_namespace(skb), packet));
+// Whether the packet must wait if it is that service's. Call it once for a packet and a service.
+static __always_inline int must_wait_for_service(struct __sk_buff* skb,
+                                                 const struct PacketHeader* packet,
+                                                 __u32 attachment_id) {
+  struct Service service;
+  struct PassedPacket* passed = get_passed_packet();
+  if (!passed || !open_service(attachment_id, &service) || has_guard_verdict(&service, skb))
+    return 0;
+  if (service.attachment->is_complete && must_queue_packet(&service, skb, packet)) {
+    passed->remaining_count = 0;
+    return 1;
+  }
+  const __u32 count = packet->protocol == kIpProtocolUdp && skb->gso_segs ? skb->gso_segs : 1;
+  *passed =
+      (struct PassedPacket){bpf_jiffies64(), service.time_ns, count, attachment_id, packet->flow};
+  return 0;
 }
 
 SEC("socket")
-int match_held_input(struct __sk_buff* skb) {
+int may_hold_input(struct __sk_buff* skb) {
   struct PacketHeader packet = {};
   if (!parse_packet(skb, 1, &packet) || !(has_input(&packet) || is_connection_request(&packet)))
     return 0;
   const __u16 owner = get_port_owner(packet.flow.service_port);
   if (!owner) return 0;
-  // If the port's only service would pass the packet, it does not matter whose the packet is.
-  const __u32 attachment_id =
-      owner == kSharedPort ? select_packet_service(skb, &packet) : get_attachment_id(owner);
-  struct Service service;
-  struct PassedPacket* passed = get_passed_packet();
-  if (!passed || !open_service(attachment_id, &service)) return 0;
-  if (!must_queue_packet(&service, skb, &packet)) {
-    const __u32 count = packet.protocol == kIpProtocolUdp && skb->gso_segs ? skb->gso_segs : 1;
-    *passed =
-        (struct PassedPacket){bpf_jiffies64(), service.time_ns, count, attachment_id, packet.flow};
-    return 0;
+  // If the only service would pass the packet, it does not matter whose the packet is.
+  const __u32 only_id =
+      owner == kSharedPort ? find_only_service(skb, &packet) : get_attachment_id(owner);
+  if (only_id ? !must_wait_for_service(skb, &packet, only_id) : owner != kSharedPort) return 0;
+  start_packet_lookup(skb, only_id);
+  return 1;
+}
+
+// The same after may_hold_input.
+GLOBAL_FUNCTION int is_waiting_input(struct __sk_buff* skb, const struct PacketHeader* packet,
+                                     const struct PacketLookup* lookup, __u32 owner_id) {
+  return packet && lookup && is_attached(owner_id) &&
+         !is_reply_packet(get_device_namespace(skb), packet, owner_id) &&
+         (owner_id == lookup->attachment_id || must_wait_for_service(skb, packet, owner_id));
+}
+
+// Returns the attachment_id of the service for which the packet must wait, or 0.
+static __always_inline __u32 find_waiting_service(struct __sk_buff* skb,
+                                                  const struct PacketHeader* packet,
+                                                  const struct PacketLookup* lookup) {
+  if (!is_group_datagram(skb, packet)) {
+    const __u32 owner_id = find_packet_owner(skb, packet, lookup);
+    return is_waiting_input(skb, packet, lookup, owner_id) ? owner_id : 0;
   }
-  passed->remaining_count = 0;
-  if (owner != kSharedPort && select_packet_service(skb, &packet) != attachment_id) return 0;
+  __u32 owner_id = find_accepting_service(skb, packet);
+  for (int count = 0; count < 2 * kSelectorEntryCount; ++count) {
+    owner_id = find_next_receiver(skb, packet, lookup, owner_id % kServiceIdLimit);
+    if (!owner_id || is_waiting_input(skb, packet, lookup, owner_id)) return owner_id;
+  }
+  return 0;
+}
+
+SEC("socket")
+int match_held_input(struct __sk_buff* skb) {
+  struct PacketHeader packet = {};
+  struct PacketLookup* lookup = find_packet_lookup(skb);
+  if (!lookup || !parse_any_packet(skb, 1, &packet)) return 0;
+  const __u32 owner_id = find_waiting_service(skb, &packet, lookup);
+  struct Service service;
+  if (!open_service(owner_id, &service)) return 0;
+  lookup->attachment_id = owner_id;
+  restore_selector(skb, &packet, owner_id);
   record_waiting_input(&service, &packet);
   save_packet_tail(&service, skb, &packet);
   return 1;
 }
 
-// A match can only say yes or no, so the rules find the queue of a held packet bit by bit.
-static __noinline int has_service_id_bit(struct __sk_buff* skb, int bit_index) {
-  struct PacketHeader packet = {};
-  return parse_packet(skb, 1, &packet) && select_packet_service(skb, &packet) >> bit_index & 1;
-}
-
-#define DEFINE_BIT_MATCH(bit_index) \
-  SEC("socket")                     \
-  int match_bit_##bit_index(struct __sk_buff* skb) { return has_service_id_bit(skb, bit_index); }
-
-// clang-format off
-DEFINE_BIT_MATCH(0) DEFINE_BIT_MATCH(1) DEFINE_BIT_MATCH(2) DEFINE_BIT_MATCH(3)
-DEFINE_BIT_MATCH(4) DEFINE_BIT_MATCH(5) DEFINE_BIT_MATCH(6) DEFINE_BIT_MATCH(7)
-DEFINE_BIT_MATCH(8) DEFINE_BIT_MATCH(9) DEFINE_BIT_MATCH(10) DEFINE_BIT_MATCH(11)
-    // clang-format on
-
-    static __always_inline struct bpf_sock* get_inet_socket(struct __sk_buff* skb) {
+static __always_inline struct bpf_sock* get_inet_socket(struct __sk_buff* skb) {
   struct bpf_sock* socket = skb->sk;
   if (!socket || !(socket = bpf_sk_fullsock(socket))) return 0;
   enum { kStreamType = 1, kDatagramType = 2 };
@@ -139,11 +166,29 @@ static __always_inline int is_client_connection(const struct bpf_sock* socket) {
          !may_have_selector(socket->src_port);
 }
 
-// Another socket has taken over the address, so its packets must not be queued.
-static __noinline void release_selector(struct __sk_buff* skb, int is_input) {
+// The firewall would take the packets of the flow for input, because of their socket's cgroup.
+static __noinline void record_outgoing_flow(struct __sk_buff* skb, int is_input,
+                                            __u32 attachment_id) {
   struct PacketHeader packet = {};
   if (parse_any_packet(skb, is_input, &packet))
-    correct_selector(make_packet_key(get_socket_namespace(skb), &packet), 0);
+    set_flow_owner(skb, &packet, attachment_id, kOutgoingFlow);
+}
+
+// Brings the firewall's tables up to date with a server socket that input has reached.
+static __noinline void record_input_socket(struct __sk_buff* skb, const struct bpf_sock* socket,
+                                           __u32 owner_id, int has_missed_queue) {
+  struct PacketHeader packet = {};
+  if (!parse_any_packet(skb, 1, &packet)) return;
+  const int is_listener = socket->state == BPF_TCP_LISTEN;
+  const int is_new = is_listener && is_connection_request(&packet);
+  if (is_listener && !is_new && !has_missed_queue) return;
+  register_packet_socket(skb, packet.protocol, owner_id,
+                         packet.protocol == kIpProtocolTcp && !is_listener);
+  if (has_missed_queue) {
+    set_flow_owner(skb, &packet, owner_id, kMisroutedFlow);
+  } else if (is_new) {
+    register_handshake(skb, &packet, owner_id);
+  }
 }
 
 static __noinline void record_interface(struct __sk_buff* skb, __u32 interface_index,
@@ -157,32 +202,36 @@ GLOBAL_FUNCTION int end_bypass(struct BypassTable* table, const struct PacketHea
   return 0;
 }
 
-SEC("cgroup_skb/ingress")
-int filter_input(struct __sk_buff* skb) {
-  struct bpf_sock* socket = get_inet_socket(skb);
-  if (!socket || is_client_connection(socket)) return kPassPacket;
-  struct SocketState* state = get_socket_state(skb, socket);
+enum InputResult { kDeniedInput, kPassedInput, kUnqueuedInput, kClientInput };
+
+// A function of its own, because the 512 bytes of stack must also suffice for its caller's others.
+static __noinline enum InputResult filter_service_input(struct __sk_buff* skb,
+                                                        struct bpf_sock* socket,
+                                                        struct SocketState* state) {
+  const __u32 attachment_id = state->attachment_id;
   struct Service service;
-  if (!state || !find_service_memory(state->attachment_id, &service) ||
-      !is_server_socket(&service, socket, state)) {
-    if (may_have_selector(socket->src_port) && !(state && state->is_undecided))
-      release_selector(skb, 1);
-    return kPassPacket;
-  }
+  if (!find_service_memory(attachment_id, &service) || !is_server_socket(&service, socket, state))
+    return kClientInput;
   struct PacketHeader packet = {};
   if (!parse_packet(skb, 1, &packet)) {
     __sync_fetch_and_add(&service.control->counters.uncaptured_packet_count, 1);
     service.time_ns = bpf_ktime_get_boot_ns();
-    return !is_enforced(&service) ||
-           (is_unrestricted(&service) && !service.control->policy.allowed_networks.count);
+    const int may_pass =
+        !is_enforced(&service) ||
+        (is_unrestricted(&service) && !service.control->policy.allowed_networks.count);
+    return may_pass ? kPassedInput : kDeniedInput;
   }
-  const int is_admitted =
-      enforce_policy(&service, skb, &packet, follow_firewall(&service, &packet));
+  if (state->has_sent_query && is_reply_packet(get_socket_namespace(skb), &packet, attachment_id))
+    return kPassedInput;
+  const int has_passed =
+      follow_firewall(&service, &packet) || !service.attachment->is_complete ||
+      (packet.protocol == kIpProtocolUdp && find_accepting_service(skb, &packet) > service.id);
+  const int is_admitted = enforce_policy(&service, skb, &packet, has_passed);
   clear_tags(&service, skb);
-  if (!is_admitted || (packet.tcp_flags & kTcpSyn) || !may_have_selector(socket->src_port))
-    correct_selector(make_packet_key(get_socket_namespace(skb), &packet), state->attachment_id);
-  if (!is_admitted) return kDropPacket;
+  if (!is_admitted) return is_denied(&service, skb, &packet) ? kDeniedInput : kUnqueuedInput;
   if (packet.protocol == kIpProtocolUdp) {
+    if (state->may_be_client) state->may_be_client = state->has_sent_query = 0;
+    record_input_address(state, &packet);
     capture_datagram(&service, skb, &packet, 1);
   } else {
     // A new connection does not inherit the bypass of an earlier one with the same addresses.
@@ -194,7 +243,30 @@ int filter_input(struct __sk_buff* skb) {
       record_interface(skb, socket->bound_dev_if, &packet);
     capture_segment(&service, skb, socket, state, &packet);
   }
-  return kPassPacket;
+  return kPassedInput;
+}
+
+SEC("cgroup_skb/ingress")
+int filter_input(struct __sk_buff* skb) {
+  struct bpf_sock* socket = get_inet_socket(skb);
+  if (!socket || is_client_connection(socket)) return kPassPacket;
+  struct SocketState* state = get_socket_state(skb, socket);
+  const int is_listener = socket->state == BPF_TCP_LISTEN;
+  if (!state) {
+    if (is_listener && may_have_selector(socket->src_port))
+      record_input_socket(skb, socket, kForeignOwner, 0);
+    return kPassPacket;
+  }
+  const __u32 attachment_id = state->attachment_id;
+  const enum InputResult result = filter_service_input(skb, socket, state);
+  if (result == kDeniedInput) return kDropPacket;
+  if (result == kClientInput) {
+    if (may_have_selector(socket->src_port)) record_outgoing_flow(skb, 1, attachment_id);
+  } else if (result == kUnqueuedInput || is_listener ||
+             !is_port_owner(socket->src_port, attachment_id)) {
+    record_input_socket(skb, socket, attachment_id, result == kUnqueuedInput);
+  }
+  return result == kUnqueuedInput ? kDropPacket : kPassPacket;
 }
 
 // The service's own clients, such as a stop command, are never held.
@@ -203,28 +275,28 @@ static __noinline void mark_own_packet(const struct Service* service, struct __s
   struct PacketHeader packet = {};
   if (skb->ifindex == kLoopbackIndex && is_enforced(service) &&
       (!is_unrestricted(service) || policy->allowed_networks.count) &&
-      parse_packet(skb, 1, &packet) && may_have_selector(packet.flow.service_port) &&
-      select_service(make_packet_key(get_socket_namespace(skb), &packet)) ==
-          service->attachment->attachment_id)
+      parse_packet(skb, 1, &packet) && is_port_owner(packet.flow.service_port, service->id))
     skb->priority = service->attachment->own_mark;
 }
 
-SEC("cgroup_skb/egress")
-int capture_output(struct __sk_buff* skb) {
-  struct bpf_sock* socket = get_inet_socket(skb);
-  if (!socket || (is_client_connection(socket) && skb->ifindex != kLoopbackIndex))
-    return kPassPacket;
-  struct SocketState* state = get_socket_state(skb, socket);
+static __noinline int capture_service_output(struct __sk_buff* skb, struct bpf_sock* socket,
+                                             struct SocketState* state) {
   struct Service service;
-  const int has_service = state && open_service(state->attachment_id, &service);
-  if (!has_service || !is_server_socket(&service, socket, state)) {
-    if (socket->protocol == kIpProtocolUdp && may_have_selector(socket->src_port))
-      release_selector(skb, 0);
-    if (has_service) mark_own_packet(&service, skb);
+  if (!open_service(state->attachment_id, &service)) return kPassPacket;
+  if (!is_server_socket(&service, socket, state)) {
+    if (may_have_selector(socket->src_port)) record_outgoing_flow(skb, 0, state->attachment_id);
+    mark_own_packet(&service, skb);
     return kPassPacket;
   }
   struct PacketHeader packet = {};
   if (!parse_packet(skb, 0, &packet)) return kPassPacket;
+  if (state->may_be_client && is_query_port(&service, socket->src_port)) {
+    state->has_sent_query = 1;
+    set_flow_owner(skb, &packet, state->attachment_id, kQueryFlow);
+    mark_own_packet(&service, skb);
+    return kPassPacket;
+  }
+  undo_translation(socket, state, &packet.flow);
   if (packet.payload_length)
     __sync_fetch_and_add(&service.control->counters.output_bytes, packet.payload_length);
   if (packet.protocol == kIpProtocolUdp) {
@@ -237,11 +309,20 @@ int capture_output(struct __sk_buff* skb) {
   return kPassPacket;
 }
 
+SEC("cgroup_skb/egress")
+int capture_output(struct __sk_buff* skb) {
+  struct bpf_sock* socket = get_inet_socket(skb);
+  if (!socket || (is_client_connection(socket) && skb->ifindex != kLoopbackIndex))
+    return kPassPacket;
+  struct SocketState* state = get_socket_state(skb, socket);
+  return state ? capture_service_output(skb, socket, state) : kPassPacket;
+}
+
 static __always_inline struct bpf_sock* find_connection(struct __sk_buff* skb,
                                                         const struct FlowKey* flow) {
   struct bpf_sock_tuple tuple = {};
   const __u32* client = flow->client_address;
-  if (!client[0] && !client[1] && client[2] == __builtin_bswap32(0xffff)) {
+  if (is_ipv4_address(client)) {
     tuple.ipv4.saddr = client[3];
     tuple.ipv4.daddr = flow->service_address[3];
     tuple.ipv4.sport = __builtin_bswap16(flow->client_port);
@@ -261,21 +342,24 @@ SEC("tc")
 int query_connection(struct __sk_buff* skb) {
   struct ConnectionQuery query;
   if (bpf_skb_load_bytes(skb, kEthernetHeaderBytes, &query, sizeof query)) return 0;
-  const struct SelectorKey key =
-      make_selector_key(get_device_namespace(skb), kIpProtocolTcp, query.flow.service_address,
-                        query.flow.service_port);
+  const struct PacketHeader packet = {query.flow, .protocol = kIpProtocolTcp};
+  const struct SelectorKey key = make_packet_key(get_device_namespace(skb), &packet);
   const __u32* interface_index = bpf_map_lookup_elem(&network_interfaces, &key);
   if (interface_index) query.bound_interface_index = *interface_index;
   bpf_skb_store_bytes(skb, kEthernetHeaderBytes, &query, sizeof query, 0);
   struct Service service;
   if (!find_service_memory(query.attachment_id, &service)) return 0;
   const __u32 head_cursor = service.control->counters.cursors[kHeadRing];
+  const int has_selector =
+      select_owner(key, (struct EntryFilter){.owner_id = query.attachment_id}) != 0;
+  const int owns_handshake =
+      find_handshake_owner(key.namespace_cookie, &packet) == query.attachment_id;
   struct bpf_sock* socket = find_connection(skb, &query.flow);
   if (!socket) return 0;
   const struct tcp_request_sock* request = bpf_skc_to_tcp_request_sock(socket);
   struct bpf_sock* full_socket = bpf_sk_fullsock(socket);
   if (request) {
-    if (select_service(key) == query.attachment_id) {
+    if (owns_handshake) {
       query.state =
           (struct ConnectionState){kHandshakeConnection, request->rcv_isn + 1, request->rcv_nxt};
     }
@@ -283,8 +367,7 @@ int query_connection(struct __sk_buff* skb) {
     const struct SocketState* state = bpf_sk_storage_get(&network_sockets, full_socket, 0, 0);
     const struct bpf_tcp_sock* connection = bpf_tcp_sock(full_socket);
     const int has_state = state && is_attached(state->attachment_id);
-    if (connection &&
-        (has_state ? state->attachment_id : select_service(key)) == query.attachment_id) {
+    if (connection && (has_state ? state->attachment_id == query.attachment_id : has_selector)) {
       query.state = (struct ConnectionState){kFullConnection,
                                              has_state && state->is_anchored
                                                  ? state->initial_sequence

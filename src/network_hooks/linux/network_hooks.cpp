@@ -52,7 +52,9 @@ class LoadedNetworkHooks final : public NetworkHooks {
         relays_.try_emplace(attachment.service_id, *programs_, namespaces_, store_, std::move(maps))
             .first->second;
     close_channel(relay);
-    TOCSIN_ASSIGN_OR_RETURN(channel, relay.attach_guard(attachment));
+    Result<FileDescriptor> channel = relay.attach_guard(attachment);
+    programs_->complete_attachment(attachment.service_id);  // A failure must not open the gate.
+    if (!channel) return channel;
     programs_->finish_takeover(attachment.service_id);
     TOCSIN_RETURN_IF_ERROR(watch_descriptor(relay.get_channel(), attachment.service_id));
     return channel;

@@ -12,11 +12,15 @@
 
 namespace tocsin {
 
+// An IPv6 address in network byte order. IPv4 is IPv4-mapped.
+using AddressWords = std::array<std::uint32_t, 4>;
+inline constexpr AddressWords kIpv4Wildcard = {0, 0, 0xffff0000, 0};
+inline constexpr AddressWords kIpv6Wildcard = {};
+
 // The address of a socket unit's socket.
 struct ActivatedPort {
   std::uint32_t protocol = 0;  // IPPROTO_TCP or IPPROTO_UDP.
-  // In network byte order. IPv4 is IPv4-mapped, and a wildcard of either family is all zeros.
-  std::array<std::uint32_t, 4> address{};
+  AddressWords address{};
   std::uint16_t port = 0;
 };
 

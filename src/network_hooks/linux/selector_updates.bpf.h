@@ -1,70 +1,67 @@
-// The programs that update selectors when a socket is bound, or the loader has found one. A held
-// packet does not reach filter_input, which corrects them otherwise.
+// The programs that update selectors when a socket is bound or closed, or the loader has found one.
 #pragma once
 
-#include "network_hooks/linux/service_lookup.bpf.h"
+#include "network_hooks/linux/socket_owner.bpf.h"
 
-enum { kFirstEphemeralPort = 32768 };
-
-struct WildcardBind {
-  struct SelectorKey key;
-  __u32 covers_ipv4;
-  __u32 covers_ipv6;
-};
-
-static long clear_covered_selector(void* map, const struct SelectorKey* key, __u32* attachment_id,
-                                   const struct WildcardBind* bind) {
-  const int is_ipv4 =
-      !key->address[0] && !key->address[1] && key->address[2] == __builtin_bswap32(0xffff);
-  if (key->namespace_cookie == bind->key.namespace_cookie && key->port == bind->key.port &&
-      key->protocol == bind->key.protocol && (is_ipv4 ? bind->covers_ipv4 : bind->covers_ipv6))
-    *attachment_id = 0;
-  return 0;
+static __always_inline void update_socket_selectors(struct bpf_sock* socket, __u32 protocol,
+                                                    __u32 kind) {
+  struct SelectorUpdate update = {.kind = kind};
+  describe_socket((struct sock*)socket, protocol, &update);
+  struct SocketState* state = bpf_sk_storage_get(&network_sockets, socket, 0, 0);
+  if (state && is_attached(state->attachment_id)) {
+    update.owner_id = state->attachment_id;
+    if (kind == kClosedSocket && state->has_sent_query) update.kind = kClosedClientSocket;
+  }
+  if (!update.owner_id) update.owner_id = find_creating_service((struct sock*)socket);
+  if (!update.owner_id) update.owner_id = find_reservation(&update.key);
+  if (!update.owner_id) {
+    update.owner_id = kForeignOwner;
+    if (kind == kClosedSocket) update.kind = kClosedClientSocket;
+  } else if (kind == kBoundSocket && protocol == kIpProtocolUdp) {
+    struct SocketState initial = {update.owner_id, .is_undecided = 1, .may_be_client = 1};
+    bpf_sk_storage_get(&network_sockets, socket, &initial, BPF_SK_STORAGE_GET_F_CREATE);
+  }
+  update_selectors(&update);
 }
 
-static __always_inline int register_socket(struct bpf_sock* socket, const __u32* address,
-                                           int is_ipv6) {
-  const __u16 port = socket->src_port;
+// Only the hook before the bind can tell whether the kernel chooses the port.
+static __always_inline void register_chosen_port(__u16 port) {
+  if (port) add_port_owner(port, get_attachment_id(find_current_service()));
+}
+
+static __always_inline int register_socket(struct bpf_sock* socket) {
   const __u32 protocol = socket->protocol;
-  if (protocol != kIpProtocolUdp && protocol != kIpProtocolTcp) return 1;
-  const struct SelectorKey key =
-      make_selector_key(bpf_get_netns_cookie(socket), protocol, address, port);
-  // The hook cannot tell whether the kernel has chosen the port.
-  const __u32 own_id = find_binding_service(socket);
-  if (own_id && port < kFirstEphemeralPort) correct_selector(key, own_id);
-  if (own_id || !may_have_selector(port)) return 1;
-  const __u32 reserving_id = find_reservation(&key);
-  correct_selector(key, reserving_id);
-  if (reserving_id || address[0] | address[1] | address[2] | address[3]) return 1;
-  // Another program has taken over the single addresses too.
-  const struct sock_common* common = (void*)socket;
-  struct WildcardBind bind = {key, !is_ipv6 || !BPF_CORE_READ_BITFIELD_PROBED(common, skc_ipv6only),
-                              is_ipv6};
-  bpf_for_each_map_elem(&network_selectors, clear_covered_selector, &bind, 0);
+  if ((protocol == kIpProtocolUdp || protocol == kIpProtocolTcp) &&
+      may_have_selector(socket->src_port))
+    update_socket_selectors(socket, protocol, kBoundSocket);
   return 1;
 }
 
 SEC("cgroup/post_bind4")
-int register_ipv4_socket(struct bpf_sock* socket) {
-  __u32 address[4];
-  read_ipv4_address(socket, address);
-  return register_socket(socket, address, 0);
-}
+int register_ipv4_socket(struct bpf_sock* socket) { return register_socket(socket); }
 
 SEC("cgroup/post_bind6")
-int register_ipv6_socket(struct bpf_sock* socket) {
-  __u32 address[4];
-  read_ipv6_address(socket, address);
-  return register_socket(socket, address, 1);
+int register_ipv6_socket(struct bpf_sock* socket) { return register_socket(socket); }
+
+SEC("cgroup/sock_release")
+int unregister_socket(struct bpf_sock* socket) {
+  // The bind hook sees the subflow of a Multipath TCP socket.
+  const __u32 protocol =
+      socket->protocol == kIpProtocolMultipathTcp ? kIpProtocolTcp : socket->protocol;
+  const struct sock_common* common = (void*)socket;
+  if ((protocol != kIpProtocolUdp && protocol != kIpProtocolTcp) ||
+      !may_have_selector(BPF_CORE_READ(common, skc_num)))
+    return 1;
+  if (protocol == kIpProtocolUdp || socket->state == BPF_TCP_LISTEN ||
+      (get_socket_locks((struct sock*)socket) & kBindPortLock))
+    update_socket_selectors(socket, protocol, kClosedSocket);
+  return 1;
 }
 
 // Not attached. User space has no compare-and-swap for a map.
 SEC("syscall")
-int settle_selector(const struct SelectorUpdate* update) {
-  const struct SelectorKey key = update->key;
-  add_port_owner(key.port, update->attachment_id);
-  __u32* attachment_id = bpf_map_lookup_elem(&network_selectors, &key);
-  if (attachment_id)
-    __sync_val_compare_and_swap(attachment_id, kPendingSelector, update->attachment_id);
+int apply_selector_update(const struct SelectorUpdate* argument) {
+  struct SelectorUpdate update = *argument;
+  update_selectors(&update);
   return 0;
 }

@@ -8,30 +8,21 @@ namespace tocsin {
 namespace {
 
 SelectorKey make_selector_key(const NetworkNamespace& network, std::uint32_t protocol,
-                              const std::array<std::uint32_t, 4>& address, std::uint16_t port) {
+                              const AddressWords& address, std::uint16_t port) {
   SelectorKey key{network.get_cookie(), {}, port, protocol};
   std::ranges::copy(address, key.address);
   return key;
 }
 
-// A socket may have closed since it was listed, and another program may have bound its address.
-// The second list shows a closure before the pending selector, and the bind hook sees a later one.
-Result<> add_selectors(const KernelPrograms& programs, std::uint32_t attachment_id,
-                       const NetworkNamespace& network, std::vector<SocketEntry> servers) {
-  const auto make_key = [&](const SocketEntry& entry) {
-    return make_selector_key(network, entry.protocol, entry.address, entry.port);
-  };
-  std::erase_if(servers, [&](const auto& entry) {
-    return !programs.add_pending_selector(make_key(entry), attachment_id);
-  });
-  if (servers.empty()) return {};
-  TOCSIN_ASSIGN_OR_RETURN(entries, list_server_sockets(network.get_diagnostics_socket()));
-  std::set<std::uint64_t> inodes;
-  for (const SocketEntry& entry : entries) inodes.insert(entry.inode);
+void add_selectors(const KernelPrograms& programs, std::uint32_t attachment_id,
+                   const NetworkNamespace& network, const std::vector<SocketEntry>& servers) {
+  std::map<std::tuple<std::uint32_t, AddressWords, std::uint16_t>, std::int32_t> socket_counts;
   for (const SocketEntry& entry : servers) {
-    if (inodes.contains(entry.inode)) programs.settle_selector(make_key(entry), attachment_id);
+    programs.update_selector({make_selector_key(network, entry.protocol, entry.address, entry.port),
+                              kExistingSockets, attachment_id,
+                              ++socket_counts[{entry.protocol, entry.address, entry.port}],
+                              static_cast<std::uint32_t>(entry.cgroup_id), entry.is_dual_stack});
   }
-  return {};
 }
 
 }  // namespace
@@ -51,7 +42,7 @@ Result<bool> register_sockets(const KernelPrograms& programs, std::uint32_t atta
     if (claim_if_foreign(entry) && entry.protocol == kIpProtocolTcp)
       claimed_ports.insert(entry.port);
   }
-  TOCSIN_RETURN_IF_ERROR(add_selectors(programs, attachment_id, network, servers));
+  add_selectors(programs, attachment_id, network, servers);
   // Only the later connections of a claimed listener inherit its state.
   if (!claimed_ports.empty()) {
     TOCSIN_ASSIGN_OR_RETURN(connections, list_tcp_connections(network.get_diagnostics_socket()));
@@ -65,16 +56,28 @@ Result<bool> register_sockets(const KernelPrograms& programs, std::uint32_t atta
 Result<> reserve_ports(const KernelPrograms& programs, std::uint32_t attachment_id,
                        const NetworkNamespace& network, std::span<const ActivatedPort> ports) {
   std::vector<SelectorKey> keys;
-  for (const auto& [protocol, address, port] : ports)
+  for (const auto& [protocol, address, port] : ports) {
     keys.push_back(make_selector_key(network, protocol, address, port));
-  return programs.set_reservations(attachment_id, keys);
+    if (address == kIpv6Wildcard)
+      keys.push_back(make_selector_key(network, protocol, kIpv4Wildcard, port));
+  }
+  TOCSIN_RETURN_IF_ERROR(programs.set_reservations(attachment_id, keys));
+  if (keys.empty()) return {};
+  TOCSIN_ASSIGN_OR_RETURN(servers, list_server_sockets(network.get_diagnostics_socket()));
+  std::erase_if(servers, [&](const SocketEntry& entry) {
+    return std::ranges::count(
+               keys, make_selector_key(network, entry.protocol, entry.address, entry.port)) == 0;
+  });
+  add_selectors(programs, attachment_id, network, servers);
+  return {};
 }
 
 bool is_service_address(const KernelPrograms& programs, std::uint32_t attachment_id,
                         const NetworkNamespace& network, const PacketHeader& header) {
-  return programs.select_service(make_selector_key(network, header.protocol,
-                                                   std::to_array(header.flow.service_address),
-                                                   header.flow.service_port)) == attachment_id;
+  return programs.has_selector(
+      make_selector_key(network, header.protocol, std::to_array(header.flow.service_address),
+                        header.flow.service_port),
+      attachment_id);
 }
 
 }  // namespace tocsin

@@ -11,6 +11,7 @@
 #include <optional>
 
 #include "network_hooks/linux/netlink_socket.h"
+#include "network_hooks/linux/network_hooks.h"
 
 namespace tocsin {
 namespace {
@@ -28,16 +29,18 @@ SocketEntry parse_entry(const nlmsghdr& message, std::uint32_t protocol) {
   const inet_diag_msg& body = get_body(message);
   SocketEntry entry{protocol, std::to_array(body.id.idiag_src), ntohs(body.id.idiag_sport),
                     body.idiag_inode};
-  if (body.idiag_family == AF_INET && entry.address[0] != 0)
-    entry.address = {0, 0, htonl(0xffff), entry.address[0]};
+  if (body.idiag_family == AF_INET) entry.address = {0, 0, htonl(0xffff), entry.address[0]};
   mnl_attr_parse(
       &message, sizeof(body),
-      [](const nlattr* attribute, void* cgroup_id) {
+      [](const nlattr* attribute, void* context) {
+        auto& result = *static_cast<SocketEntry*>(context);
         if (mnl_attr_get_type(attribute) == INET_DIAG_CGROUP_ID)
-          *static_cast<std::uint64_t*>(cgroup_id) = mnl_attr_get_u64(attribute);
+          result.cgroup_id = mnl_attr_get_u64(attribute);
+        if (mnl_attr_get_type(attribute) == INET_DIAG_SKV6ONLY)
+          result.is_dual_stack = mnl_attr_get_u8(attribute) == 0 && result.address == kIpv6Wildcard;
         return MNL_CB_OK;
       },
-      &entry.cgroup_id);
+      &entry);
   return entry;
 }
 

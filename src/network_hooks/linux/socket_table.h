@@ -16,6 +16,7 @@ struct SocketEntry {
   std::uint16_t port = 0;
   std::uint64_t inode = 0;
   std::uint64_t cgroup_id = 0;  // Of the process that created the socket, or its listener.
+  bool is_dual_stack = false;   // As in SelectorUpdate.
 };
 
 // The TCP listeners and the unconnected UDP sockets.

@@ -1,0 +1,242 @@
+#include "tests/network_hooks/linux/ownership_fixture.h"
+
+namespace tocsin {
+namespace {
+
+using testing::ElementsAre;
+
+using KernelOwnership = OwnershipFixture;
+
+TEST_F(KernelOwnership, holds_an_older_connection_after_a_second_attachment) {
+  service_socket_ = open_service_socket(Protocol::Tcp, {"0.0.0.0", kPort});
+  service_process_ = hold_socket(service_socket_);
+  attach_service();
+  TestConnection connection = open_connection();
+  hooks_->detach_service(kServiceId);
+  connection.exchange_messages();
+  connect_guard();
+  close_gate();
+  send_held_input(connection.client);
+  EXPECT_FALSE(connection.service.has_input());
+}
+
+TEST_F(KernelOwnership, holds_an_older_connection_of_a_listener_without_a_backlog) {
+  start_service();
+  ASSERT_EQ(listen(service_socket_.get(), 0), 0);
+  TestConnection connection = open_connection();
+  attach_service();
+  close_gate();
+  send_held_input(connection.client);
+  EXPECT_FALSE(connection.service.has_input());
+}
+
+TEST_F(KernelOwnership, holds_the_first_datagram_of_a_later_port_in_the_ephemeral_range) {
+  start_attached_service();
+  close_gate();
+  use_udp();
+  settings_.listen.port = 50000;
+  service_socket_ = open_service_socket(Protocol::Udp, settings_.listen);
+  TestSocket client = connect_client();
+  send_held_input(client);
+  open_gate();
+  EXPECT_EQ(receive_datagram(), "held\n");
+}
+
+TEST_F(KernelOwnership, holds_no_client_of_a_program_in_the_other_family) {
+  start_sharing_service("0.0.0.0");
+  FileDescriptor other = bind_socket("::");
+  attach_service();
+  close_gate();
+  std::swap(service_socket_, other);
+  settings_.listen.address = "::1";
+  open_connection().exchange_messages();
+  EXPECT_EQ(count_queued_packets(), 0U);
+}
+
+TEST_F(KernelOwnership, holds_no_datagram_of_a_successor_on_the_wildcard) {
+  use_udp();
+  start_attached_service();
+  close_gate();
+  stop_service();
+  service_socket_ = bind_socket("0.0.0.0");
+  send_datagram("127.0.0.1", "request");
+  EXPECT_EQ(receive_datagram(), "request");
+}
+
+TEST_F(KernelOwnership, holds_no_broadcast_of_a_successor) {
+  use_udp();
+  start_sharing_service("0.0.0.0");
+  attach_service();
+  close_gate();
+  stop_service();
+  service_socket_ = bind_socket("0.0.0.0");
+  send_datagram("127.255.255.255", "request");
+  EXPECT_EQ(receive_datagram(), "request");
+}
+
+TEST_F(KernelOwnership, holds_only_its_share_of_the_datagrams_of_a_reused_port) {
+  use_udp();
+  start_sharing_service("127.0.0.1");
+  const FileDescriptor other = bind_socket("127.0.0.1");
+  attach_service();
+  close_gate();
+  constexpr std::size_t kCount = 100;
+  for (std::size_t index = 0; index < kCount; ++index) send_datagram("127.0.0.1", "request");
+  std::vector<Bytes> other_datagrams;
+  wait_for_status([&](const GuardServiceStatus& status) {
+    return status.counters.held_count + collect_datagrams(other, other_datagrams) == kCount;
+  });
+  EXPECT_FALSE(other_datagrams.empty());
+  EXPECT_FALSE(has_service_input());
+  open_gate();
+  EXPECT_EQ(await_datagrams(service_socket_, kCount - other_datagrams.size()).size(),
+            kCount - other_datagrams.size());
+}
+
+// With TCP_DEFER_ACCEPT the request arrives before the connection has a full socket.
+TEST_F(KernelOwnership, screens_only_its_share_of_the_connections_of_a_reused_port) {
+  start_sharing_service("127.0.0.1");
+  const FileDescriptor other = bind_socket("127.0.0.1");
+  for (const int listener : {service_socket_.get(), other.get()}) {
+    const int timeout_seconds = 60;
+    ASSERT_EQ(setsockopt(listener, IPPROTO_TCP, TCP_DEFER_ACCEPT, &timeout_seconds, sizeof(int)),
+              0);
+  }
+  attach_service();
+  add_exact_filter({"EXPLOIT\n"});
+  constexpr std::size_t kCount = 40;
+  std::vector<TestSocket> clients;
+  for (std::size_t index = 0; index < kCount; ++index) clients.push_back(connect_client());
+  for (TestSocket& client : clients) client.send_bytes("EXPLOIT\n");
+  std::vector<TestSocket> other_connections;
+  wait_for_status([&](const GuardServiceStatus& status) {
+    if (auto connection = accept_client(other.get(), nullptr))
+      other_connections.emplace_back(io_context_, std::move(*connection));
+    return status.counters.blocked_count + other_connections.size() == kCount;
+  });
+  EXPECT_FALSE(other_connections.empty());
+  for (TestSocket& connection : other_connections)
+    EXPECT_EQ(connection.receive_bytes(8), "EXPLOIT\n");
+  EXPECT_EQ(get_status().counters.backstop_drop_count, 0U);
+}
+
+TEST_F(KernelOwnership, screens_the_datagrams_of_two_services_on_a_reused_port) {
+  use_udp();
+  std::vector<FileDescriptor> sockets;
+  for (const Service& service : configure_two_services()) {
+    select_service(service);
+    attach_selected_service();
+    sockets.push_back(bind_socket("127.0.0.1", attachment_.cgroup_directory));
+    report_service_start();
+    add_exact_filter({"EXPLOIT\n"});
+  }
+  open_gate();
+  constexpr std::size_t kCount = 50;
+  for (std::size_t index = 0; index < kCount; ++index) {
+    send_datagram("127.0.0.1", "EXPLOIT\n");
+    send_datagram("127.0.0.1", "request");
+  }
+  std::vector<Bytes> datagrams;
+  run_until([&] {
+    collect_datagrams(sockets[0], datagrams);
+    return collect_datagrams(sockets[1], datagrams) >= kCount;
+  });
+  EXPECT_EQ(datagrams, std::vector<Bytes>(kCount, "request"));
+}
+
+TEST_F(KernelOwnership, screens_the_broadcasts_that_another_program_receives_too) {
+  use_udp();
+  start_sharing_service("0.0.0.0");
+  attach_service();
+  const FileDescriptor other = bind_socket("0.0.0.0");
+  add_exact_filter({"EXPLOIT\n"});
+  constexpr std::size_t kCount = 20;
+  for (std::size_t index = 0; index < kCount; ++index) send_datagram("127.255.255.255", "request");
+  EXPECT_EQ(await_datagrams(service_socket_, kCount).size(), kCount);
+  EXPECT_EQ(await_datagrams(other, kCount).size(), kCount);
+}
+
+TEST_F(KernelOwnership, passes_only_the_replies_to_a_query_from_a_chosen_port) {
+  use_udp();
+  settings_.allow = {*parse_ip_network("127.0.1.0/24")};
+  start_attached_service();
+  close_gate();
+  const FileDescriptor resolver = open_service_socket(Protocol::Udp, {"0.0.0.0", kPort + 1});
+  const SocketAddress upstream_address = *to_socket_address({"127.0.0.1", kPort + 2});
+  FileDescriptor upstream = require_value(open_listener(Protocol::Udp, upstream_address));
+  ASSERT_EQ(sendto(resolver.get(), "query", 5, 0, upstream_address.data(), upstream_address.size()),
+            5);
+  settings_.listen.port = kPort + 1;
+  send_datagram("127.0.0.1", "unsolicited");
+  std::swap(service_socket_, upstream);
+  echo_datagram();
+  EXPECT_THAT(await_datagrams(resolver, 1), ElementsAre("query"));
+}
+
+TEST_F(KernelOwnership, holds_the_input_of_a_peer_that_a_listed_port_has_sent_to) {
+  use_udp();
+  start_attached_service();
+  stop_service();
+  start_service();
+  close_gate();
+  TestSocket peer = connect_client();
+  const SocketAddress peer_address = get_local_address(peer.get_descriptor());
+  ASSERT_EQ(sendto(service_socket_.get(), "hello", 5, 0, peer_address.data(), peer_address.size()),
+            5);
+  send_held_input(peer);
+  EXPECT_FALSE(has_service_input());
+}
+
+TEST_F(KernelOwnership, holds_no_reply_to_an_outgoing_connection_from_a_chosen_port) {
+  start_attached_service();
+  close_gate();
+  const SocketAddress source = *to_socket_address({"127.0.0.1", kPort + 1});
+  const SocketAddress destination = *to_socket_address({"127.0.0.1", kPort + 2});
+  service_socket_ = require_value(open_listener(Protocol::Tcp, destination));
+  FileDescriptor client = run_in_cgroup(attachment_.cgroup_directory,
+                                        [&] { return open_socket(Protocol::Tcp, source); });
+  ASSERT_EQ(bind(client.get(), source.data(), source.size()), 0);
+  std::ignore = connect(client.get(), destination.data(), destination.size());
+  TestConnection{{io_context_, std::move(client)}, accept_from_guard()}.exchange_messages();
+  EXPECT_EQ(count_queued_packets(), 0U);
+}
+
+TEST_F(KernelOwnership, serves_its_own_clients_whatever_the_firewall_does_with_marks) {
+  run_shell(
+      "nft 'add table inet host; add chain inet host early { type filter hook prerouting priority "
+      "0; };"
+      "add rule inet host early meta mark != 0 drop; add rule inet host early meta mark set 7'");
+  start_attached_service();
+  close_gate();
+  TestConnection{run_in_cgroup(attachment_.cgroup_directory, [&] { return connect_client(); }),
+                 accept_from_guard()}
+      .exchange_messages();
+}
+
+class KernelTranslation : public OwnershipFixture, public testing::WithParamInterface<Protocol> {};
+
+TEST_P(KernelTranslation, captures_the_replies_of_a_redirected_port) {
+  run_shell(fmt::format(
+      "nft 'add table ip host; add chain ip host output {{ type nat hook output priority -100; }};"
+      "add rule ip host output th dport 80 meta l4proto {{ tcp, udp }} redirect to :{}'",
+      kPort));
+  if (GetParam() == Protocol::Udp) use_udp();
+  start_sharing_service("0.0.0.0");
+  attach_service();
+  settings_.listen = {"127.0.0.9", 80};
+  TestSocket client = connect_client();
+  if (GetParam() == Protocol::Tcp) {
+    TestConnection{std::move(client), accept_from_guard()}.exchange_messages("echo", "echo");
+  } else {
+    client.send_bytes("echo");
+    echo_datagram();
+    EXPECT_EQ(client.receive_datagram(), "echo");
+  }
+  EXPECT_THAT(find_session("echo").replies, testing::Contains("echo"));
+}
+
+INSTANTIATE_TEST_SUITE_P(KernelProtocols, KernelTranslation,
+                         testing::Values(Protocol::Tcp, Protocol::Udp));
+
+}  // namespace
+}  // namespace tocsin
