@@ -216,9 +216,8 @@ static __noinline enum InputResult filter_service_input(struct __sk_buff* skb,
   if (!parse_packet(skb, 1, &packet)) {
     __sync_fetch_and_add(&service.control->counters.uncaptured_packet_count, 1);
     service.time_ns = bpf_ktime_get_boot_ns();
-    const int may_pass =
-        !is_enforced(&service) ||
-        (is_unrestricted(&service) && !service.control->policy.allowed_networks.count);
+    const int may_pass = !service.control->policy.allowed_networks.count &&
+                         (!is_enforced(&service) || is_unrestricted(&service));
     return may_pass ? kPassedInput : kDeniedInput;
   }
   if (state->has_sent_query && is_reply_packet(get_socket_namespace(skb), &packet, attachment_id))
@@ -273,8 +272,8 @@ int filter_input(struct __sk_buff* skb) {
 static __noinline void mark_own_packet(const struct Service* service, struct __sk_buff* skb) {
   const struct ServicePolicy* policy = &service->control->policy;
   struct PacketHeader packet = {};
-  if (skb->ifindex == kLoopbackIndex && is_enforced(service) &&
-      (!is_unrestricted(service) || policy->allowed_networks.count) &&
+  if (skb->ifindex == kLoopbackIndex &&
+      (policy->allowed_networks.count || (is_enforced(service) && !is_unrestricted(service))) &&
       parse_packet(skb, 1, &packet) && is_port_owner(packet.flow.service_port, service->id))
     skb->priority = service->attachment->own_mark;
 }

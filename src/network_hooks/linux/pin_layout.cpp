@@ -24,6 +24,19 @@ std::vector<Path> list_layout_directories(const Path& pin_directory) {
   return directories;
 }
 
+// Version 0.6.0 pinned network_links/, network_services/ and its maps directly in pin_directory.
+void collect_unversioned_pins(const Path& pin_directory) {
+  const Path directory = pin_directory / fmt::format("{}0", kLayoutPrefix);
+  std::error_code error;
+  for (const Path& path : list_layout_directories(pin_directory)) {
+    const std::string suffix = path.filename().native().substr(kLayoutPrefix.size());
+    if (suffix.find_first_not_of("0123456789") == std::string::npos) continue;
+    filesystem::create_directory(directory, error);
+    const bool is_map = !filesystem::is_directory(path, error);
+    filesystem::rename(path, directory / (is_map ? path.filename() : Path(suffix)), error);
+  }
+}
+
 void remove_layout(const Path& directory) {
   std::error_code error;
   // Unpinning alone would detach them later, and not while another process has them open.
@@ -51,6 +64,7 @@ Path get_layout_directory(const Path& pin_directory) {
 }
 
 void retire_other_layouts(const Path& pin_directory, std::uint32_t service_id) {
+  collect_unversioned_pins(pin_directory);
   for (const Path& directory : list_layout_directories(pin_directory)) {
     if (directory == get_layout_directory(pin_directory)) continue;
     detach_service(directory, service_id);
@@ -61,6 +75,7 @@ void retire_other_layouts(const Path& pin_directory, std::uint32_t service_id) {
 }
 
 void remove_all_layouts(const Path& pin_directory) {
+  collect_unversioned_pins(pin_directory);
   for (const Path& directory : list_layout_directories(pin_directory)) remove_layout(directory);
 }
 
