@@ -62,11 +62,11 @@ class OwnershipFixture : public KernelFixture {
     connect_guard();
   }
 
-  // Each has a new source port.
-  void send_datagram(const std::string& address, ByteView payload) const {
+  // Each is a flow of its own, because its socket stays open.
+  void send_datagram(const std::string& address, ByteView payload) {
     const SocketAddress destination =
         require_value(to_socket_address({address, settings_.listen.port}));
-    const FileDescriptor client = open_socket(Protocol::Udp, destination);
+    const FileDescriptor& client = clients_.emplace_back(open_socket(Protocol::Udp, destination));
     enable_option(client.get(), SOL_SOCKET, SO_BROADCAST);
     ASSERT_EQ(sendto(client.get(), payload.data(), payload.size(), 0, destination.data(),
                      destination.size()),
@@ -88,6 +88,9 @@ class OwnershipFixture : public KernelFixture {
     run_until([&] { return collect_datagrams(socket, datagrams) >= count; });
     return datagrams;
   }
+
+ private:
+  std::vector<FileDescriptor> clients_;
 };
 
 }  // namespace tocsin

@@ -141,7 +141,7 @@ TEST_F(KernelOwnership, screens_the_datagrams_of_two_services_on_a_reused_port) 
     collect_datagrams(sockets[0], datagrams);
     return collect_datagrams(sockets[1], datagrams) >= kCount;
   });
-  EXPECT_EQ(datagrams, std::vector<Bytes>(kCount, "request"));
+  EXPECT_THAT(datagrams, testing::AllOf(testing::SizeIs(kCount), testing::Each("request")));
 }
 
 TEST_F(KernelOwnership, screens_the_broadcasts_that_another_program_receives_too) {
