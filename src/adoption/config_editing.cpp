@@ -14,6 +14,27 @@ std::string format_marker(std::string_view position, const std::string& unit_nam
   return fmt::format("\n# {} tocsin service adopt {}\n", position, unit_name);
 }
 
+struct TextRange {
+  std::size_t start = 0;
+  std::size_t end = 0;
+};
+
+// The marker with its two line breaks, which an editor may have changed to CRLF. The file's last
+// line may lack one.
+std::optional<TextRange> find_marker(const std::string& text, std::string_view position,
+                                     const std::string& unit_name, std::size_t offset = 0) {
+  std::string line = format_marker(position, unit_name);
+  line.pop_back();
+  for (; (offset = text.find(line, offset)) != std::string::npos; ++offset) {
+    const std::size_t line_end = offset + line.size();
+    const std::size_t last_index = text.find_first_not_of(" \t\r", line_end);
+    if (last_index != std::string::npos && text[last_index] != '\n') continue;
+    return TextRange{offset > 0 && text[offset - 1] == '\r' ? offset - 1 : offset,
+                     last_index == std::string::npos ? text.size() : last_index + 1};
+  }
+  return std::nullopt;
+}
+
 // `text` is a part of a configuration file, which need not be valid. Returns it once for each of
 // its [[service]] tables, without that table and its subtables, or once unchanged if it has none.
 // The comment lines directly above another table's header stay.
@@ -42,16 +63,13 @@ std::vector<std::string> list_table_removals(const std::string& text) {
 
 Result<std::string> cut_unit_table(const std::string& text, const std::string& unit_name,
                                    const std::string& service_name, const Path& config_path) {
-  const std::string begin_marker = format_marker("BEGIN", unit_name);
-  const std::string end_marker = format_marker("END", unit_name);
-  const std::size_t start = text.find(begin_marker);
-  const std::size_t end =
-      start == std::string::npos ? start : text.find(end_marker, start + begin_marker.size() - 1);
-  if (end == std::string::npos)
+  const auto begin = find_marker(text, "BEGIN", unit_name);
+  const auto end = begin ? find_marker(text, "END", unit_name, begin->end - 1) : std::nullopt;
+  if (!begin || !end)
     return make_error("{} has no table that `service adopt` wrote for unit={}",
                       config_path.string(), unit_name);
-  const std::size_t offset = std::min(start + begin_marker.size(), end);
-  const std::string enclosed_text = text.substr(offset, end - offset);
+  const std::size_t offset = std::min(begin->end, end->start);
+  const std::string enclosed_text = text.substr(offset, end->start - offset);
   std::vector<std::string> candidates = list_table_removals(enclosed_text);
   const Result<Config> original = parse_config(text, config_path);
   // The operator has deleted or renamed the unit's table, so any enclosed one may be another's.
@@ -59,7 +77,7 @@ Result<std::string> cut_unit_table(const std::string& text, const std::string& u
     std::erase_if(candidates, [&](const std::string& entry) { return entry != enclosed_text; });
   for (std::string& candidate : candidates) {
     if (!candidate.empty()) candidate = fmt::format("\n{}\n", candidate);
-    candidate = std::string(text).replace(start, end + end_marker.size() - start, candidate);
+    candidate = std::string(text).replace(begin->start, end->end - begin->start, candidate);
   }
   if (candidates.size() == 1) return candidates[0];
   std::erase_if(candidates, [&](const std::string& candidate) {
@@ -80,7 +98,7 @@ std::string format_toml_value(const nlohmann::json& value) {
 }
 
 bool has_unit_table(const std::string& text, const std::string& unit_name) {
-  return text.find(format_marker("BEGIN", unit_name)) != std::string::npos;
+  return find_marker(text, "BEGIN", unit_name).has_value();
 }
 
 std::string append_unit_table(const std::string& text, const std::string& unit_name,

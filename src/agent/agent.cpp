@@ -216,17 +216,23 @@ void Agent::reload_config(const CompletionHandler& handler, bool is_roster_only)
       check_reloaded_config(*config, config_, host_key).and_then(adopt_newest_roster);
   if (!result) return finish_reload(result);
   update_tls_history(*config);
-  std::vector<ServiceConfig> new_attachments = config->services;
+  check_attachments(*config, [this, config = *config, finish_reload](const Result<>& check) {
+    check ? configure_services(config, finish_reload) : finish_reload(check);
+  });
+}
+
+void Agent::check_attachments(const Config& config, CompletionHandler handler) {
+  std::vector<ServiceConfig> new_attachments = config.services;
   std::erase_if(new_attachments, [this](const ServiceConfig& service) {
     const ProtectedService* const current = find_service(service.name);
     return service.guard.data_path == DataPath::Proxy ||
            (current != nullptr && current->can_update_config(service));
   });
-  attacher_->check_services(std::move(new_attachments), [this, config = std::move(*config),
-                                                         finish_reload](const Result<>& check) {
-    if (check) return configure_services(config, finish_reload);
-    finish_reload(make_error("{}: {}", config.path.string(), check.error().message));
-  });
+  attacher_->check_services(
+      std::move(new_attachments),
+      [path = config.path, handler = std::move(handler)](const Result<>& check) {
+        handler(check ? check : make_error("{}: {}", path.string(), check.error().message));
+      });
 }
 
 // The guard goes first, because it can refuse the configuration as a whole.
@@ -346,7 +352,7 @@ void Agent::record_filter_states(const std::string& service) {
 void Agent::announce_builds(std::string_view extended_service) {
   std::vector<overlay::ServiceBuild> builds;
   for (const auto& [name, service] : services_) {
-    if (const auto& start = service->get_last_start()) builds.push_back({name, start->build_id});
+    if (const auto build_id = service->get_announced_build()) builds.push_back({name, *build_id});
   }
   const auto previous = std::exchange(has_been_open_, {});
   for (const overlay::ServiceBuild& build : builds)

@@ -36,6 +36,8 @@ class Agent final : private overlay::HostEnvironment {
   // Reads the configuration and roster files again. After an error the old configuration stays.
   // With is_roster_only it also stays, unless the operator key has changed.
   void reload_config(const CompletionHandler& handler, bool is_roster_only = false);
+  // Reports why the loader would refuse a new or changed service of `config`. Changes nothing.
+  void check_attachments(const Config& config, CompletionHandler handler);
   // The later of this and a directive's deadline opens the service's gate.
   void set_local_gate_deadline(const std::string& service, TimePoint deadline);
 

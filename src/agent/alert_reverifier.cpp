@@ -60,10 +60,11 @@ void AlertReverifier::check_next_alert() {
       continue;
     }
     const bool is_renamed = std::exchange(alert->service, service_) != service_;
+    const AlertId checked_id = is_renamed ? EncodedAlert(*alert).id : alert_id;
     is_checking_ = true;
-    return submit_alert_(*alert, [this, alert_id, is_renamed,
+    return submit_alert_(*alert, [this, alert_id, checked_id,
                                   token = std::weak_ptr(run_token_)](const CheckResult& result) {
-      if (!token.expired()) handle_verdict(alert_id, is_renamed, result);
+      if (!token.expired()) handle_verdict(alert_id, checked_id, result);
     });
   }
   is_checking_ = false;
@@ -71,10 +72,10 @@ void AlertReverifier::check_next_alert() {
   schedule_pass(pass_delay_);
 }
 
-void AlertReverifier::handle_verdict(const AlertId& alert_id, bool is_renamed,
+void AlertReverifier::handle_verdict(const AlertId& alert_id, const AlertId& checked_id,
                                      const CheckResult& result) {
   if (result.verdict == Verdict::Verified) {
-    if (is_renamed) catalog_.record_renamed_proof(alert_id);
+    if (checked_id != alert_id) catalog_.record_renamed_proof(alert_id, checked_id);
   } else if (result.verdict != Verdict::Inconclusive) {
     catalog_.record_failed_check(alert_id, result);
   }

@@ -30,7 +30,9 @@ class AlertReverifier {
  private:
   void schedule_pass(Duration delay);
   void check_next_alert();
-  void handle_verdict(const AlertId& alert_id, bool is_renamed, const CheckResult& result);
+  // checked_id differs from alert_id if the alert has the service's former name.
+  void handle_verdict(const AlertId& alert_id, const AlertId& checked_id,
+                      const CheckResult& result);
 
   AlertArchive& archive_;
   FilterCatalog& catalog_;

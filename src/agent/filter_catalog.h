@@ -115,8 +115,9 @@ class FilterCatalog {
   void confirm_bug(const BugId& bug_id);
   // Saves the alert again if damage has removed it and a filter needs it. Returns whether it did.
   bool restore_lost_alert(const Alert& alert);
-  // The alert has the service's former name, and its copy with the present name was proved.
-  void record_renamed_proof(const AlertId& former_alert_id);
+  // The alert has the service's former name, and its copy with the present name was proved. It
+  // stays demoted until install_filter gets that copy.
+  void record_renamed_proof(const AlertId& former_alert_id, const AlertId& alert_id);
   // True for a stored alert that must first be checked with ClaimMatching::Exact: its bug is
   // disabled, and the result tells whether a proof shows the same bug.
   [[nodiscard]] bool needs_exact_check(const Alert& alert) const;
@@ -201,6 +202,13 @@ class FilterCatalog {
   [[nodiscard]] const std::map<BugId, InheritedFilter>& get_inherited_filters() const {
     return inherited_filters_;
   }
+  // Whether the agent has seen any alert for the service, with whatever verdict.
+  [[nodiscard]] bool has_alerts() const {
+    return has_checked_alert_ || !records_.empty() || !inherited_filters_.empty();
+  }
+  // Also if the store has alerts that a build could inherit.
+  [[nodiscard]] bool may_have_filters() const;
+  void record_alert_check() { has_checked_alert_ = true; }
   [[nodiscard]] bool is_observed() const { return is_observed_; }
   [[nodiscard]] const std::string& get_service() const { return service_; }
   [[nodiscard]] FilterCounts get_counts() const;
@@ -288,7 +296,8 @@ class FilterCatalog {
   std::map<BugId, InheritedFilter> inherited_filters_;
   // The stored alerts without a proof on the loaded build, each with its key in inherited_filters_.
   std::map<AlertId, BugId> unproven_alerts_;
-  std::set<AlertId> checked_alert_ids_;  // Since discard_refutations.
+  std::set<AlertId> checked_alert_ids_;        // Since discard_refutations.
+  std::map<AlertId, AlertId> renamed_proofs_;  // The values are the former IDs.
   std::set<AlertId> retired_alert_ids_;  // Refuted on the last build that gave them a verdict.
   // Results of hash_relocatable_checks. A record's checks stand for the equal inherited ones.
   std::set<std::uint64_t> own_check_hashes_;
@@ -321,6 +330,7 @@ class FilterCatalog {
   std::uint64_t execution_fingerprint_ = 0;  // A sum of hashes, so that one term can be replaced.
   LiveEnforcement live_{context_.events, service_};
   bool is_observed_ = false;
+  bool has_checked_alert_ = false;
   std::vector<std::string> allowed_programs_;
   EffectPolicy effect_policy_;
   std::function<void()> change_handler_;

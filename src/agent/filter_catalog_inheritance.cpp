@@ -31,6 +31,14 @@ void FilterCatalog::send_demoted_filter(const BugId& bug_id) {
     send_guard_filter(get_demoted_filter_id(bug_id), encode_demoted_filter(entry->second.bug));
 }
 
+bool FilterCatalog::may_have_filters() const {
+  if (has_alerts()) return true;
+  const auto entries = context_.archive.list_entries();
+  return !entries || std::ranges::any_of(*entries, [this](const AlertLogEntry& entry) {
+    return entry.key.service == service_ || !configured_services_.contains(entry.key.service);
+  });
+}
+
 // Any service that is no longer configured and has proofs on the loaded build may have been
 // renamed too. It may also have been removed, so ServiceRenames decides about its disablements.
 std::set<std::string> FilterCatalog::list_former_names(
@@ -173,10 +181,10 @@ bool FilterCatalog::restore_lost_alert(const Alert& alert) {
   return true;
 }
 
-void FilterCatalog::record_renamed_proof(const AlertId& former_alert_id) {
+void FilterCatalog::record_renamed_proof(const AlertId& former_alert_id, const AlertId& alert_id) {
   if (!unproven_alerts_.contains(former_alert_id)) return;
-  inherited_filters_.at(unproven_alerts_.at(former_alert_id)).has_proof = true;
-  finish_recheck(former_alert_id);
+  checked_alert_ids_.insert(former_alert_id);
+  renamed_proofs_[alert_id] = former_alert_id;
 }
 
 void FilterCatalog::finish_recheck(const AlertId& alert_id) {
@@ -186,6 +194,11 @@ void FilterCatalog::finish_recheck(const AlertId& alert_id) {
 }
 
 void FilterCatalog::resolve_proven_alert(const AlertId& alert_id) {
+  if (const auto former = renamed_proofs_.extract(alert_id);
+      former && unproven_alerts_.contains(former.mapped())) {
+    inherited_filters_.at(unproven_alerts_.at(former.mapped())).has_proof = true;
+    finish_recheck(former.mapped());
+  }
   if (!unproven_alerts_.contains(alert_id)) return;
   if (retired_alert_ids_.erase(alert_id) != 0)
     submit_writes({MarkRemoval{alert_id, kLatestBuildId}});

@@ -15,6 +15,8 @@ namespace tocsin {
 namespace {
 
 constexpr Duration kMaxBuildSwitchDelay = std::chrono::seconds(3);
+// Most first builds are recorded sooner, and then need only one catch-up.
+constexpr Duration kMaxRecordingWait = std::chrono::seconds(3);
 constexpr Duration kLoadRetryDelay = std::chrono::seconds(1);
 
 // The policy decides what is a violation, so a filter or a refutation holds under one policy only.
@@ -63,6 +65,9 @@ ProtectedService::ProtectedService(const HostContext& context, FilterCatalog& ca
                     submit_alert(alert, ClaimMatching::AnyViolation, std::move(handler));
                   }) {
   if (config_.guard.data_path == DataPath::Kernel) stop_reason_ = kUnrecordedStopReason;
+  if (config_.target.is_set())
+    start_timer(recording_timer_, kMaxRecordingWait, &ProtectedService::serve_unrecorded_build);
+  send_checked_start();
   record_config();
   set_gate_override({});  // A detached guard may still have one from the previous agent.
 }
@@ -186,11 +191,49 @@ void ProtectedService::open_pending_backend() {
   catalog_.handle_filter_report();
   stop_reason_.clear();
   is_partially_stopped_ = false;
+  checked_start_time_ = service.start_time;
+  send_checked_start();
   context_.guard.set_backend(config_.name, service.backend, service.build_flag, service.routes);
   catalog_.get_live_enforcement().set_backend_open(true);
   context_.events.write_event("service_started", {{"service", config_.name},
                                                   {"build_id", service.build_id.to_hex()},
                                                   {"pid", service.process_id}});
+}
+
+// A recording starts the service several times. Without alerts no filter depends on its result.
+void ProtectedService::serve_unrecorded_build() {
+  if (last_start_) return;
+  if (stop_reason_ != kUnrecordedStopReason || config_.guard.mode != GuardMode::Enforce) {
+    return start_timer(recording_timer_, kMaxRecordingWait / 3,
+                       &ProtectedService::serve_unrecorded_build);
+  }
+  if (catalog_.may_have_filters()) return;
+  is_served_unrecorded_ = true;
+  on_build_changed_(false);
+  send_checked_start();
+}
+
+std::optional<BuildId> ProtectedService::get_announced_build() const {
+  if (last_start_) return last_start_->build_id;
+  return is_served_unrecorded_ ? std::optional(BuildId()) : std::nullopt;
+}
+
+void ProtectedService::send_checked_start() {
+  if (config_.guard.data_path != DataPath::Kernel) return;
+  const bool has_alerts = catalog_.has_alerts();
+  context_.guard.set_checked_start(config_.name,
+                                   has_alerts ? checked_start_time_ : TimePoint::max(),
+                                   is_served_unrecorded_ && !has_alerts);
+}
+
+void ProtectedService::record_alert() {
+  const bool had_alerts = catalog_.has_alerts();
+  catalog_.record_alert_check();
+  if (had_alerts) return;
+  send_checked_start();
+  // Without a build the overlay must only relay the alert. It may be the caller.
+  if (std::exchange(is_served_unrecorded_, false) && !last_start_)
+    start_timer(recording_timer_, {}, &ProtectedService::withdraw_unrecorded_build);
 }
 
 void ProtectedService::defer_build(RunningService service, Duration delay) {
@@ -251,6 +294,17 @@ Result<FileDescriptor> ProtectedService::start_screener() {
 void ProtectedService::set_gate_override(TimePoint deadline) {
   gate_override_ = deadline;
   context_.guard.set_gate_override(config_.name, deadline);
+}
+
+WorkerPoolStatus ProtectedService::get_pool_status() const {
+  WorkerPoolStatus status = pool_ ? pool_->get_status() : WorkerPoolStatus{};
+  status.worker_failure_count += earlier_pool_status_.worker_failure_count;
+  for (std::size_t index = 0; index < kJobKindCount; ++index) {
+    for (const auto member : {&JobCounters::job_count, &JobCounters::inconclusive_count,
+                              &JobCounters::native_run_count, &JobCounters::traced_run_count})
+      status.counters.at(index).*member += earlier_pool_status_.counters.at(index).*member;
+  }
+  return status;
 }
 
 bool ProtectedService::has_working_replicas() const {

@@ -67,9 +67,9 @@ class ProtectedService {
   // Null until the service has started once.
   [[nodiscard]] WorkerPool* get_pool() const { return pool_.get(); }
   [[nodiscard]] Detector* get_detector() const { return detector_.get(); }
-  [[nodiscard]] WorkerPoolStatus get_pool_status() const {
-    return pool_ ? pool_->get_status() : WorkerPoolStatus{};
-  }
+  // The counters of these two include those of earlier pools and detectors.
+  [[nodiscard]] WorkerPoolStatus get_pool_status() const;
+  [[nodiscard]] DetectorCounters get_detector_counters() const;
   [[nodiscard]] bool has_working_replicas() const;
   // Of the present pool's latest service test: a ReplayReach as text, or "untested".
   [[nodiscard]] const std::string& get_test_result() const { return test_result_; }
@@ -79,6 +79,8 @@ class ProtectedService {
   [[nodiscard]] TimePoint get_gate_override() const { return gate_override_; }
   // The most recent start, also while the service is stopped.
   [[nodiscard]] const std::optional<RunningService>& get_last_start() const { return last_start_; }
+  // The build under which the service catches up with the fleet, if it does.
+  [[nodiscard]] std::optional<BuildId> get_announced_build() const;
   // Empty while the service is running.
   [[nodiscard]] const std::string& get_stop_reason() const { return stop_reason_; }
   [[nodiscard]] bool is_observer_responsive() const {
@@ -142,6 +144,10 @@ class ProtectedService {
   void handle_ready(RunningService service);
   void serve_build(const RunningService& service);
   void open_pending_backend();
+  void serve_unrecorded_build();
+  void withdraw_unrecorded_build() { on_build_changed_(false); }
+  void send_checked_start();
+  void record_alert();
   void record_stop_reason(const std::string& reason);
   void defer_build(RunningService service, Duration delay);
   void serve_deferred_build();
@@ -198,12 +204,18 @@ class ProtectedService {
   std::optional<std::string> deferred_crash_reason_;  // While requested libraries are awaited.
   Timer replacement_timer_;                           // Set while the pool is outdated.
   Timer library_timer_;
+  Timer recording_timer_;
   Timer review_timer_;
   std::set<BugId> unreviewed_bugs_;  // A violation in the live service removes one.
   Timer repair_timer_;               // Set while the pool has failed.
   std::string test_result_ = "untested";
   TimePoint gate_override_;
-  TimePoint stop_time_;                // When the service last ceased to run.
+  TimePoint checked_start_time_;  // RunningService::start_time of the latest served start.
+  bool is_served_unrecorded_ = false;
+  WorkerPoolStatus earlier_pool_status_;  // For its counters.
+  DetectorCounters earlier_detector_counters_;
+  DetectorCounters repeated_detector_counters_;  // What detector_ took over from its predecessor.
+  TimePoint stop_time_;                          // When the service last ceased to run.
   TimePoint previous_build_end_time_;  // Earlier input went to a process of another build.
   TimePoint last_filter_time_;         // When a filter was last sent to the guard.
   ServiceScreening screening_;

@@ -32,6 +32,8 @@ void ProtectedService::abandon_checks() {
   if (exec_reviewer_) interrupted_queries_ = exec_reviewer_->list_open_queries();
   exec_reviewer_.reset();
   replica_tester_.reset();
+  earlier_detector_counters_ = get_detector_counters();
+  earlier_pool_status_ = get_pool_status();
   detector_.reset();
   pool_.reset();
   for (PendingCheck& check : std::exchange(pending_checks_, {})) {
@@ -51,6 +53,7 @@ void ProtectedService::check_alert(const Alert& alert, ClaimMatching matching,
 }
 
 void ProtectedService::restore_lost_alert(const Alert& alert) {
+  record_alert();
   if (catalog_.restore_lost_alert(alert) && pool_) reverifier_.reset_backoff();
 }
 
@@ -68,6 +71,7 @@ void ProtectedService::post_inconclusive_result(VerdictHandler handler,
 }
 
 void ProtectedService::start_check(PendingCheck pending_check) {
+  record_alert();
   if (!pool_) return post_inconclusive_result(std::move(pending_check.handler));
   const auto check = pending_checks_.insert(pending_checks_.end(), std::move(pending_check));
   check->start_time = get_current_time();
@@ -119,6 +123,7 @@ void ProtectedService::handle_verdict(std::list<PendingCheck>::iterator check,
 
 ProtectedService::Proof ProtectedService::record_proof(const Alert& alert, const Bug& bug,
                                                        std::optional<ReplicaGap> gap) {
+  record_alert();
   Proof proof{EncodedAlert(alert), bug, compute_bug_id(bug.type, bug.code_location),
               std::move(gap)};
   context_.archive.remember_alert(proof.alert);

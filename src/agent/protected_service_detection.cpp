@@ -85,6 +85,19 @@ void ProtectedService::start_detector() {
   for (const auto& [time, effect] : recent_effects_) {
     if (get_current_time() < time + kMaxRecentExecAge) detector_->report_effect(effect);
   }
+  repeated_detector_counters_ = detector_->get_counters();
+}
+
+DetectorCounters ProtectedService::get_detector_counters() const {
+  DetectorCounters counters = earlier_detector_counters_;
+  if (!detector_) return counters;
+  for (const auto member :
+       {&DetectorCounters::crash_count, &DetectorCounters::exec_count,
+        &DetectorCounters::search_count, &DetectorCounters::shadow_replay_count,
+        &DetectorCounters::shadow_skipped_count, &DetectorCounters::detection_count,
+        &DetectorCounters::unexplained_crash_count})
+    counters.*member += detector_->get_counters().*member - repeated_detector_counters_.*member;
+  return counters;
 }
 
 void ProtectedService::handle_effect(const Effect& effect) {

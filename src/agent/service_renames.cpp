@@ -11,7 +11,10 @@ namespace {
 using fleet_wire::ConfiguredService;
 using fleet_wire::ConfiguredServices;
 
+// Discovered ports are unknown here, so the unit or cgroup stands for them.
 std::string describe_listener(const ServiceConfig& config) {
+  if (config.guard.listen.port == 0 && config.target.is_set())
+    return config.target.unit + config.target.cgroup;
   return fmt::format("{} {}", to_string(config.guard.protocol), to_string(config.guard.listen));
 }
 

@@ -30,9 +30,7 @@ Json describe_sandbox_jobs(const WorkerPoolStatus& pool) {
   return jobs;
 }
 
-Json describe_detector(const Detector* detector) {
-  const DetectorCounters counters =
-      detector != nullptr ? detector->get_counters() : DetectorCounters{};
+Json describe_detector(const DetectorCounters& counters) {
   return {{"crash_count", counters.crash_count},
           {"exec_count", counters.exec_count},
           {"investigation_count", counters.search_count},
@@ -142,7 +140,7 @@ Json describe_service(const Agent& agent, const ProtectedService& service,
       {"worker_count", pool.worker_count},
       {"worker_failure_count", pool.worker_failure_count},
       {"sandbox_jobs", describe_sandbox_jobs(pool)},
-      {"detector", describe_detector(service.get_detector())},
+      {"detector", describe_detector(service.get_detector_counters())},
       {"guard_version", describe_version(guard.version)},
       {"guard", describe_guard(guard)}};
   description.update(describe_verdicts(agent, service));

@@ -45,7 +45,7 @@ Result<> set_backend(ServiceContext& service, const Command& command, FileDescri
         flag, flag_file.is_valid() ? SharedFlag::open_trusted(std::move(flag_file)) : nullptr);
     backend = address;
     service.gate.build_flag = std::move(flag);
-    service.gate.has_filters = true;
+    service.gate.has_filters = service.gate.has_had_backend = true;
     if (service.kernel_path != nullptr)
       service.kernel_path->handle_service_start(list_ports(command));
   }
@@ -105,6 +105,11 @@ Result<> execute_service_command(ServiceContext& service, const Command& command
     case Command::kOverrideDeadline:
       set_gate_deadline(service, &Gate::override_deadline,
                         TimePoint(Duration(command.override_deadline())));
+      return {};
+    case Command::kCheckedStart:
+      service.gate.checked_start_time = TimePoint(Duration(command.checked_start().time_ns()));
+      service.gate.has_filters =
+          service.gate.has_had_backend || command.checked_start().needs_no_backend();
       return {};
     case Command::kVerdict:
       service.screening.apply_verdict(command.verdict().screening_id(),

@@ -28,6 +28,8 @@ struct RunningService {
   std::string tls_error{};  // Why no TLS secret is exported, if it may use TLS.
   // Each completes "the service ...", for a port on which it differs from its table.
   std::vector<std::string> port_warnings{};
+  // Of an attached service: the latest start that the kernel has recorded and this report covers.
+  TimePoint start_time{};
 };
 
 // A task of the live service faulted or aborted. A fault from which its handler recovers is not

@@ -6,6 +6,7 @@ No unit starts unless a test starts it.
 
 import contextlib
 import ctypes
+import shlex
 import shutil
 import subprocess
 import tempfile
@@ -14,7 +15,7 @@ from pathlib import Path
 
 import pytest
 
-from harness.cluster import list_descendant_pids, wait_until
+from harness.cluster import TIMEOUT_SECONDS, list_descendant_pids, wait_until
 from tests.system.packaged_host import SETUP_SCRIPT, PackagedHost
 
 EXAMPLE_DIRECTORY = "/usr/share/tocsin/examples"
@@ -101,9 +102,10 @@ class SystemdHost(PackagedHost):
                 join_network(own)
 
     def write_file(self, path, text):
-        target = self.root / path.lstrip("/")
-        target.parent.mkdir(parents=True, exist_ok=True)
-        target.write_text(text)
+        """Below self.root, an absolute symbolic link would lead to the machine's own file."""
+        target = shlex.quote("/" + path.lstrip("/"))
+        command = self.wrap_command(f'mkdir -p "$(dirname {target})"; cat >{target}')
+        subprocess.run(command, input=text, text=True, check=True, timeout=TIMEOUT_SECONDS)
 
     def copy_package(self, package_path):
         """Return the command that installs it. The host has its own /tmp."""

@@ -50,9 +50,17 @@ Result<loader_wire::Response> check_unit(const Path& loader_socket, const std::s
   });
 }
 
-const ServiceConfig* find_unit_service(const Config& config, const std::string& unit_name) {
-  const auto service = std::ranges::find(
-      config.services, unit_name, [](const ServiceConfig& entry) { return entry.target.unit; });
+// A table may also name an alias of the unit, or its cgroup.
+const ServiceConfig* find_unit_service(const Config& config, const loader_wire::Response& unit) {
+  auto service = std::ranges::find(config.services, unit.unit(),
+                                   [](const ServiceConfig& entry) { return entry.target.unit; });
+  if (service == config.services.end() && !unit.cgroup_directory().empty()) {
+    service = std::ranges::find_if(config.services, [&](const ServiceConfig& entry) {
+      if (entry.target.unit.empty()) return entry.target.cgroup == unit.cgroup_directory();
+      const auto other = check_unit(config.loader_socket, entry.target.unit);
+      return other && other->unit() == unit.unit();
+    });
+  }
   return service == config.services.end() ? nullptr : &*service;
 }
 
@@ -76,13 +84,16 @@ std::string format_service_table(const AdoptionPlan& plan, const AdoptionChoices
   return table;
 }
 
-// Makes the agent and the loader follow the file, which has one attached service less.
-Result<> detach_removed_service(const AdoptionContext& context) {
+// Makes the agent and the loader follow the file, which no longer has the unit.
+Result<> detach_removed_unit(const loader_wire::Response& unit, const AdoptionContext& context) {
   if (context.is_agent_running()) TOCSIN_RETURN_IF_ERROR(context.reload_agent());
   TOCSIN_ASSIGN_OR_RETURN(config, load_config_with_policy(context.config_path));
-  if (may_have_attachments(config.loader_socket))
-    TOCSIN_RETURN_IF_ERROR(call_loader(config.loader_socket, make_detachment_request(config)));
-  return {};
+  if (find_unit_service(config, unit) != nullptr || !may_have_attachments(config.loader_socket))
+    return {};
+  loader_wire::Request request;
+  request.set_action(loader_wire::Request::DETACH_UNIT);
+  request.mutable_service()->set_unit(unit.unit());
+  return call_loader(config.loader_socket, request).map([](const LoaderReply&) {});
 }
 
 }  // namespace
@@ -93,7 +104,7 @@ Result<AdoptionPlan> plan_adoption(const std::string& unit_name, const AdoptionC
   TOCSIN_ASSIGN_OR_RETURN(config, load_config_with_policy(config_path));
   TOCSIN_ASSIGN_OR_RETURN(unit, check_unit(config.loader_socket, unit_name));
   AdoptionPlan plan{unit.unit(), choices.service_name};
-  if (const ServiceConfig* service = find_unit_service(config, plan.unit_name)) {
+  if (const ServiceConfig* service = find_unit_service(config, unit)) {
     if ((!plan.service_name.empty() && plan.service_name != service->name) ||
         choices.mode.value_or(service->guard.mode) != service->guard.mode) {
       return make_error(
@@ -136,7 +147,9 @@ Result<> apply_adoption(const AdoptionPlan& plan, const AdoptionContext& context
     result = apply_table(plan.service_table);
   if (result) return {};
   const Result<> undone = write_config(context.config_path, text).and_then([&] {
-    return detach_removed_service(context);
+    loader_wire::Response unit;
+    unit.set_unit(plan.unit_name);
+    return detach_removed_unit(unit, context);
   });
   return make_error(
       "{}; {}", result.error().message,
@@ -148,24 +161,29 @@ Result<std::string> undo_adoption(const std::string& unit_name, const AdoptionCo
   TOCSIN_ASSIGN_OR_RETURN(lock, lock_config(context.config_path));
   TOCSIN_ASSIGN_OR_RETURN(text, read_file(context.config_path));
   const Result<Config> config = parse_config(text, context.config_path);
-  // The unit may have been deleted. Only an alias needs systemd.
+  // The unit may have been deleted. Only an alias or a table with `cgroup` needs systemd.
+  loader_wire::Response unit;
   std::string name = complete_unit_name(unit_name);
-  if (!has_unit_table(text, name) && config) {
-    if (const auto unit = check_unit(config->loader_socket, name)) name = unit->unit();
-  }
+  unit.set_unit(name);
+  if (config && (may_have_attachments(config->loader_socket) || !has_unit_table(text, name)))
+    unit = check_unit(config->loader_socket, name).value_or(unit);
+  if (!has_unit_table(text, name)) name = unit.unit();
   ignore_stop_signals();
 
-  const ServiceConfig* const service = config ? find_unit_service(*config, name) : nullptr;
+  const ServiceConfig* const service = config ? find_unit_service(*config, unit) : nullptr;
   if (service != nullptr || has_unit_table(text, name)) {
     TOCSIN_ASSIGN_OR_RETURN(new_text,
                             remove_unit_table(text, name, service != nullptr ? service->name : "",
                                               context.config_path));
     TOCSIN_RETURN_IF_ERROR(write_config(context.config_path, new_text));
   }
-  const Result<> result = detach_removed_service(context);
+  const Result<> result = detach_removed_unit(unit, context);
   if (!result) TOCSIN_RETURN_IF_ERROR(write_config(context.config_path, text));
   if (const Result<Config> imposed = load_config_with_policy(context.config_path);
-      result && imposed && find_unit_service(*imposed, name) != nullptr) {
+      result && imposed && find_unit_service(*imposed, unit) != nullptr) {
+    if (const Result<Config> own = load_config(context.config_path);
+        own && find_unit_service(*own, unit) != nullptr)
+      return make_error("{} has another table for unit={}", context.config_path.native(), name);
     return make_error(
         "the fleet's policy adopts unit={}; change it, or set follow_policy = false in {}", name,
         context.config_path.native());

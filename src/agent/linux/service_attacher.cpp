@@ -19,13 +19,13 @@ class LoaderAttacher final : public ServiceAttacher {
       : io_context_(io_context),
         guard_(guard),
         socket_path_(config.loader_socket),
-        data_directory_(config.data_directory) {}
+        agent_(describe_agent(config)) {}
 
   void check_services(std::vector<ServiceConfig> services, CompletionHandler handler) override {
     if (services.empty()) return handler({});
     Request request;
     request.set_action(Request::CHECK);
-    *request.mutable_service() = describe_service(services.back());
+    *request.mutable_service() = describe_service(agent_, services.back());
     services.pop_back();
     const auto call = checks_.emplace(checks_.end());
     call->emplace(io_context_, socket_path_, request,
@@ -46,7 +46,7 @@ class LoaderAttacher final : public ServiceAttacher {
                                      LiveServiceHandlers handlers) override {
     TOCSIN_RETURN_IF_ERROR(resolve_private_paths(settings));
     const auto service = std::make_shared<AttachedService>(
-        io_context_, guard_, socket_path_, describe_service(config), settings, handlers);
+        io_context_, guard_, socket_path_, describe_service(agent_, config), settings, handlers);
     const auto observer = std::make_shared<ObserverClient>(
         io_context_, std::move(settings),
         std::bind_front(&AttachedService::take_observer_channel, service),
@@ -55,20 +55,6 @@ class LoaderAttacher final : public ServiceAttacher {
   }
 
  private:
-  [[nodiscard]] loader_wire::Service describe_service(const ServiceConfig& config) const {
-    loader_wire::Service service;
-    service.set_instance(data_directory_);
-    service.set_name(config.name);
-    service.set_unit(config.target.unit);
-    service.set_cgroup_directory(config.target.cgroup);
-    service.set_is_launched(!config.target.is_set());
-    service.set_is_enforced(config.guard.mode == GuardMode::Enforce);
-    service.set_capture_bytes(config.capture_bytes);
-    for (const std::uint16_t port : list_privileged_ports(config))
-      service.add_privileged_ports(port);
-    return service;
-  }
-
   void send_detachment_request() {
     retry_timer_.cancel();
     detachment_.reset();
@@ -76,7 +62,9 @@ class LoaderAttacher final : public ServiceAttacher {
     detachment_.emplace(io_context_, socket_path_, detachment_request_,
                         [this](const Result<LoaderReply>& reply) {
                           // A loader that refuses this user has none of its services.
-                          if (reply || has_local_listener(socket_path_).value_or(true)) return;
+                          if (reply ? !reply->response.is_pending()
+                                    : has_local_listener(socket_path_).value_or(true))
+                            return;
                           retry_timer_.expires_after(kRetryDelay);
                           retry_timer_.async_wait([this](std::error_code error) {
                             if (!error) send_detachment_request();
@@ -87,7 +75,7 @@ class LoaderAttacher final : public ServiceAttacher {
   asio::io_context& io_context_;
   GuardClient& guard_;
   Path socket_path_;
-  Path data_directory_;
+  loader_wire::Service agent_;
   std::list<std::optional<LoaderCall>> checks_;
   Request detachment_request_;
   std::optional<LoaderCall> detachment_;

@@ -146,7 +146,8 @@ Result<> stop_units_and_stage_files() {
     // It fails for a drop-in file whose unit is gone, and still stops the others.
     std::ignore = run_systemctl({"stop"}, plan.unit_names);
   }
-  TOCSIN_RETURN_IF_ERROR(run_systemctl({"stop"}, {"tocsin.service", "tocsin-guard.service"}));
+  TOCSIN_RETURN_IF_ERROR(
+      run_systemctl({"stop"}, {"tocsin.service", "tocsin-guard.service", "tocsin-loader.service"}));
   filesystem::rename(temporary_directory, kStagingDirectory);
   return sync_file(kStateDirectory);
 }
@@ -185,9 +186,7 @@ Result<> start_agent_and_attach_units() {
   for (const ServiceConfig& service : config.services) {
     Request request;
     request.set_action(Request::SET_MODE);  // It fails until the service is attached.
-    request.mutable_service()->set_instance(config.data_directory);
-    request.mutable_service()->set_name(service.name);
-    request.mutable_service()->set_is_enforced(service.guard.mode == GuardMode::Enforce);
+    *request.mutable_service() = describe_service(describe_agent(config), service);
     while (service.target.is_set()) {
       const Result<LoaderReply> reply = call_loader(config.loader_socket, request);
       if (reply) break;

@@ -312,6 +312,14 @@ void GuardClient::set_backend(const std::string& service, const std::optional<En
   implementation_->send_gate_command(command, build_flag ? build_flag->get_descriptor() : nullptr);
 }
 
+void GuardClient::set_checked_start(const std::string& service, TimePoint start_time,
+                                    bool needs_no_backend) {
+  Command command = make_command(service);
+  command.mutable_checked_start()->set_time_ns(start_time.time_since_epoch().count());
+  command.mutable_checked_start()->set_needs_no_backend(needs_no_backend);
+  implementation_->send_gate_command(command);
+}
+
 void GuardClient::set_lease_deadline(TimePoint deadline,
                                      const std::vector<std::string>& closed_services) {
   Command command;

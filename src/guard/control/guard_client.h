@@ -71,6 +71,11 @@ class GuardClient final : public SessionCapture,
   // routes[i] of set_backend is the port with listener_index i.
   void set_kernel_channel(const std::string& service, FileDescriptor channel);
 
+  // For such a service: input waits while the kernel has recorded a later start than start_time,
+  // which may be of an unchecked build. With needs_no_backend the service has no filters to load,
+  // so its gate follows the lease before the first set_backend too.
+  void set_checked_start(const std::string& service, TimePoint start_time, bool needs_no_backend);
+
   void get_status(std::function<void(Result<std::vector<GuardServiceStatus>>)> handler);
 
   void get_recent_sessions(const std::string& service,

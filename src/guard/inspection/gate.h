@@ -16,6 +16,8 @@ enum class Admission : std::uint8_t { Serve, Screen, Hold };
 // first check after a pause or a suspend, whatever became of the agent.
 struct Gate {
   bool has_filters = false;  // The current agent has supplied the saved filters.
+  bool has_had_backend = false;
+  TimePoint checked_start_time;  // See GuardClient::set_checked_start.
   TimePoint lease_deadline;
   TimePoint override_deadline;
   // The supervisor clears it when the service leaves the build that the filters belong to.

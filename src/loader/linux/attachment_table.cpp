@@ -10,8 +10,8 @@
 
 #include "loader/linux/control_group.h"
 #include "loader/linux/systemd_client.h"
-#include "loader/linux/unit_drop_in.h"
 #include "loader/linux/unit_location.h"
+#include "network_hooks/linux/pin_layout.h"
 #include "observer/linux/observer_process.h"
 #include "process_hooks/linux/kernel_abi.h"
 #include "tls_hooks/linux/tls_hooks.h"
@@ -74,6 +74,8 @@ Result<> AttachmentTable::load_records() {
   }
   // Without its firewall table, the held input of a service is dropped.
   for (const auto& [service_id, record] : records_) {
+    // The previous programs then keep the gate, until the agent has named the mode.
+    if (!record.has_current_mode()) continue;
     if (const auto channel = attach_hooks(service_id, -1); !channel)
       spdlog::error("service={}: {}", record.service().name(), channel.error().message);
   }
@@ -83,7 +85,8 @@ Result<> AttachmentTable::load_records() {
 std::optional<ServiceId> AttachmentTable::find_service(const loader_wire::Service& service) const {
   for (const auto& [service_id, record] : records_) {
     if (record.service().instance() == service.instance() &&
-        record.service().name() == service.name()) {
+        record.service().name() == service.name() && record.service().unit() == service.unit() &&
+        record.service().cgroup_directory() == service.cgroup_directory()) {
       return service_id;
     }
   }
@@ -131,13 +134,6 @@ void AttachmentTable::unload_hooks() {
 }
 
 Result<ServiceId> AttachmentTable::add_record(const loader_wire::Attachment& record) {
-  for (const auto& [service_id, other] : records_) {
-    if (other.cgroup_directory() == record.cgroup_directory()) {
-      return make_error("cgroup={} is attached as service={} of data_directory={}",
-                        record.cgroup_directory(), other.service().name(),
-                        other.service().instance());
-    }
-  }
   if (records_.size() == kServiceIdLimit - 1)
     return make_error("this machine has max_service_count={} attached services", records_.size());
   // An ID is reused as late as possible, because the kernel may still hold events that carry it.
@@ -174,30 +170,63 @@ Result<FileDescriptor> AttachmentTable::attach_hooks(ServiceId service_id, int n
   return channel;
 }
 
+Result<> AttachmentTable::check_unused(ServiceId service_id) const {
+  const auto token = connection_tokens_.find(service_id);
+  if (token == connection_tokens_.end() || token->second.expired()) return {};
+  const loader_wire::Attachment& record = records_.at(service_id);
+  return make_error("cgroup={} is attached as service={} of data_directory={}, whose agent runs",
+                    record.cgroup_directory(), record.service().name(),
+                    record.service().instance());
+}
+
+// The service keeps its ID, and with it the gate and the held input.
+Result<> AttachmentTable::replace_record(ServiceId service_id,
+                                         const loader_wire::Attachment& record) {
+  const loader_wire::Attachment previous = records_.at(service_id);
+  const bool has_same_cgroup = previous.cgroup_directory() == record.cgroup_directory();
+  const bool has_same_unit = previous.unit() == record.unit();
+  const bool has_same_user = previous.user_id() == record.user_id();
+  if (!has_same_user || find_service(record.service()) != service_id)
+    TOCSIN_RETURN_IF_ERROR(check_unused(service_id));
+  if (!has_same_cgroup) {
+    TOCSIN_RETURN_IF_ERROR(process_hooks_->attach_service(service_id, record.cgroup_directory()));
+    process_hooks_->remove_cgroup(service_id, previous.cgroup_directory());
+  }
+  if (!has_same_unit) {
+    TOCSIN_RETURN_IF_ERROR(drop_ins_.remove_file(previous.unit()));
+    remove_gate_marker(previous.unit());
+  }
+  // These are the observer's arguments.
+  if (!has_same_cgroup || !has_same_unit || !has_same_user)
+    stop_observer(get_observer_socket_path(service_id));
+  records_.at(service_id) = record;
+  return runtime_records_.save_record(service_id, record);
+}
+
 Result<FileDescriptor> AttachmentTable::attach_service(const loader_wire::Attachment& record,
-                                                       int network_namespace) {
+                                                       int network_namespace,
+                                                       std::weak_ptr<void> connection_token) {
   const auto attach = [&](ServiceId service_id) -> Result<FileDescriptor> {
-    records_.at(service_id) = record;
     TOCSIN_ASSIGN_OR_RETURN(channel, attach_hooks(service_id, network_namespace));
     TOCSIN_RETURN_IF_ERROR(set_mode(service_id, record.service().is_enforced()));
+    connection_tokens_[service_id] = std::move(connection_token);
     return channel;
   };
-  if (const std::optional<ServiceId> service_id = find_service(record.service())) {
-    const loader_wire::Attachment& previous = records_.at(*service_id);
-    if (previous.cgroup_directory() == record.cgroup_directory() &&
-        previous.unit() == record.unit() && previous.user_id() == record.user_id()) {
-      return attach(*service_id);
-    }
-    detach_service(*service_id);
-  }
   TOCSIN_RETURN_IF_ERROR(load_hooks());
+  for (const auto& [service_id, other] : records_) {
+    if (other.cgroup_directory() == record.cgroup_directory() ||
+        (!record.unit().empty() && other.unit() == record.unit())) {
+      TOCSIN_RETURN_IF_ERROR(replace_record(service_id, record));
+      return attach(service_id);
+    }
+  }
   TOCSIN_ASSIGN_OR_RETURN(service_id, add_record(record));
   Result<FileDescriptor> channel = attach(service_id);
   if (channel) {
     spdlog::info("attached service={} with cgroup={}", record.service().name(),
                  record.cgroup_directory());
   } else {
-    detach_service(service_id);
+    std::ignore = detach_service(service_id);
   }
   return channel;
 }
@@ -208,18 +237,31 @@ Result<> AttachmentTable::set_mode(ServiceId service_id, bool is_enforced) {
   TOCSIN_RETURN_IF_ERROR(runtime_records_.save_record(service_id, record));
   if (!is_enforced || record.service().is_launched()) return remove_enforcement(service_id);
   TOCSIN_RETURN_IF_ERROR(persistent_records_.save_record(service_id, record));
-  return write_unit_drop_in(record.unit(), record.cgroup_directory(), get_gate_marker_directory());
+  return drop_ins_.write_file(record.unit(), record.cgroup_directory());
 }
 
 Result<> AttachmentTable::remove_enforcement(ServiceId service_id) {
-  TOCSIN_RETURN_IF_ERROR(remove_unit_drop_in(records_.at(service_id).unit()));
+  TOCSIN_RETURN_IF_ERROR(drop_ins_.remove_file(records_.at(service_id).unit()));
   persistent_records_.remove_record(service_id);
   return {};
 }
 
+void AttachmentTable::remove_gate_marker(const std::string& unit) const {
+  const Path directory = get_gate_marker_directory();
+  std::error_code ignored_error;
+  // Until its reload, systemd still asserts the marker.
+  if (!directory.empty() && !unit.empty() && !drop_ins_.is_reload_pending())
+    std::filesystem::remove(directory / unit, ignored_error);
+}
+
 Result<FileDescriptor> AttachmentTable::open_observer_channel(ServiceId service_id) {
   const Path socket_path = get_observer_socket_path(service_id);
-  if (Result<FileDescriptor> channel = connect_observer(socket_path)) return channel;
+  if (Result<FileDescriptor> channel = connect_observer(socket_path)) {
+    if (!is_outdated_observer(channel->get())) return channel;
+    // It may not understand the agent, which serves no build until the successor has its filters.
+    channel->reset();
+    stop_observer(socket_path);
+  }
   const loader_wire::Attachment& record = records_.at(service_id);
   TOCSIN_ASSIGN_OR_RETURN(process,
                           spawn_observer({.pin_directory = directories_.pins,
@@ -232,29 +274,67 @@ Result<FileDescriptor> AttachmentTable::open_observer_channel(ServiceId service_
   return connect_observer(socket_path);
 }
 
-void AttachmentTable::detach_service(ServiceId service_id) {
-  const loader_wire::Attachment& record = records_.at(service_id);
-  std::error_code ignored_error;
-  if (const Result<> result = remove_enforcement(service_id); !result) {
-    spdlog::error("service={}: {}", record.service().name(), result.error().message);
-  } else if (!get_gate_marker_directory().empty() && !record.unit().empty()) {
-    std::filesystem::remove(get_gate_marker_directory() / record.unit(), ignored_error);
+bool AttachmentTable::has_pinned_gate(ServiceId service_id) const {
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator(directories_.pins, error)) {
+    // The second is for network_services/ of version 0.6.0.
+    for (const Path& directory : {entry.path() / kMemoryDirectory, entry.path()}) {
+      if (read_file_metadata(directory / std::to_string(service_id)).mode != 0) return true;
+    }
   }
+  return error && error != std::errc::no_such_file_or_directory;
+}
+
+Result<> AttachmentTable::detach_service(ServiceId service_id) {
+  const loader_wire::Attachment& record = records_.at(service_id);
+  // The removal of all pins needs no programs, but would open the gates of other services.
+  if (const Result<> loaded = has_pinned_gate(service_id) ? load_hooks() : Result<>(); !loaded) {
+    if (records_.size() == 1) unload_hooks();
+    if (has_pinned_gate(service_id)) {
+      return make_error("cgroup={} stays attached: {}", record.cgroup_directory(),
+                        loaded.error().message);
+    }
+  }
+  // A file that cannot be removed must not keep the gate closed.
+  const Result<> removal = remove_enforcement(service_id);
+  if (removal) remove_gate_marker(record.unit());
   stop_observer(get_observer_socket_path(service_id));
   if (network_hooks_) network_hooks_->detach_service(service_id);
   tls_hooks::remove_service(directories_.pins, service_id);
   if (process_hooks_) process_hooks_->detach_service(service_id, record.cgroup_directory());
+  connection_tokens_.erase(service_id);
+  TOCSIN_RETURN_IF_ERROR(removal);
   spdlog::info("detached service={} with cgroup={}", record.service().name(),
                record.cgroup_directory());
   runtime_records_.remove_record(service_id);
   records_.erase(service_id);
+  return {};
+}
+
+Result<> AttachmentTable::detach_all_services() {
+  if (!network_hooks_) unload_hooks();
+  Result<> result;
+  for (const auto& [service_id, record] : AttachmentRecords(records_)) {
+    if (const Result<> detached = detach_service(service_id); !detached) result = detached;
+  }
+  unload_hooks();
+  return result;
+}
+
+void AttachmentTable::repair_attachments() {
+  drop_ins_.repair_files();
+  if (!process_hooks_ || !process_hooks_->restore_links()) return;
+  spdlog::warn("restored the links of the process hooks in {}", directories_.pins.native());
+  // A cgroup may have been created meanwhile.
+  for (const auto& [service_id, record] : records_)
+    std::ignore = process_hooks_->attach_service(service_id, record.cgroup_directory());
 }
 
 void AttachmentTable::collect_garbage() {
   for (auto entry = records_.begin(); entry != records_.end();) {
     const auto& [service_id, record] = *entry++;
     if (record.service().is_launched() && remove_abandoned_cgroup(record.cgroup_directory()))
-      detach_service(service_id);
+      std::ignore = detach_service(service_id);
   }
   for (auto observer = observers_.begin(); observer != observers_.end();)
     observer =

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "loader/linux/record_directory.h"
+#include "loader/linux/unit_drop_in.h"
 #include "network_hooks/linux/network_hooks.h"
 #include "platform/child_process.h"
 #include "process_hooks/linux/process_hooks.h"
@@ -24,6 +25,7 @@ struct LoaderDirectories {
 //   next loader can finish what a crash has interrupted.
 // - While a unit's drop-in file asserts a gate marker, the state directory has the unit's record.
 //   The marker exists only while the kernel gates the unit.
+// - A cgroup has at most one record, which a rename or another agent only updates.
 // - Destruction changes nothing in the kernel, and the observers keep running.
 class AttachmentTable {
  public:
@@ -40,26 +42,40 @@ class AttachmentTable {
   // Idempotent. An error names the missing kernel feature, and leaves nothing loaded unless a
   // service is attached.
   [[nodiscard]] Result<> load_hooks();
-  // Returns the guard's channel. Replaces the service's attachment if that has another cgroup.
-  // After an error a service that was not attached is still not.
+  // Returns the guard's channel. An existing attachment of the unit or cgroup keeps its gate. Until
+  // connection_token expires, no other service can take it over. After an error a service that was
+  // not attached is still not.
   [[nodiscard]] Result<FileDescriptor> attach_service(const loader_wire::Attachment& record,
-                                                      int network_namespace);
+                                                      int network_namespace,
+                                                      std::weak_ptr<void> connection_token);
+  // Fails while an agent uses the attachment.
+  [[nodiscard]] Result<> check_unused(ServiceId service_id) const;
   [[nodiscard]] Result<> set_mode(ServiceId service_id, bool is_enforced);
-  // Starts the observer if none runs.
+  // Starts the observer if none runs, or if its program has been replaced.
   [[nodiscard]] Result<FileDescriptor> open_observer_channel(ServiceId service_id);
-  void detach_service(ServiceId service_id);
+  // After an error the record remains, so that another call can finish.
+  [[nodiscard]] Result<> detach_service(ServiceId service_id);
+  // Works although the programs cannot be loaded, and also removes pins that have no record.
+  [[nodiscard]] Result<> detach_all_services();
   [[nodiscard]] ServerRecord read_server(ServiceId service_id) const {
     return process_hooks_ ? process_hooks_->read_server(service_id) : ServerRecord{};
   }
 
   // Detaches launched services that have ended, reaps observers, and unloads unused programs.
   void collect_garbage();
+  // Restores the drop-in files and the process hooks' links, and repeats a failed reload of
+  // systemd.
+  void repair_attachments();
 
  private:
   [[nodiscard]] Path get_gate_marker_directory() const;
   [[nodiscard]] Path get_observer_socket_path(ServiceId service_id) const;
   [[nodiscard]] Result<ServiceId> add_record(const loader_wire::Attachment& record);
+  [[nodiscard]] Result<> replace_record(ServiceId service_id,
+                                        const loader_wire::Attachment& record);
   [[nodiscard]] Result<> remove_enforcement(ServiceId service_id);
+  void remove_gate_marker(const std::string& unit) const;
+  [[nodiscard]] bool has_pinned_gate(ServiceId service_id) const;
   [[nodiscard]] Result<FileDescriptor> attach_hooks(ServiceId service_id, int network_namespace);
   [[nodiscard]] Result<> mount_pin_directory() const;
   void unload_hooks();
@@ -69,6 +85,8 @@ class AttachmentTable {
   RecordDirectory runtime_records_{directories_.runtime / "services"};
   RecordDirectory persistent_records_{directories_.state};
   AttachmentRecords records_;
+  std::map<ServiceId, std::weak_ptr<void>> connection_tokens_;
+  UnitDropIns drop_ins_{get_gate_marker_directory()};
   std::unique_ptr<ProcessHooks> process_hooks_;
   std::unique_ptr<NetworkHooks> network_hooks_;
   ServiceId last_service_id_ = 0;

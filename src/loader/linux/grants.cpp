@@ -63,6 +63,13 @@ Result<> Grants::check_user(std::uint32_t user_id) const {
   return make_error("the loader has no --grant for user_id={}", user_id);
 }
 
+bool Grants::has_config_path(std::uint32_t user_id, const Path& config_path) const {
+  const auto path = config_paths_.find(user_id);
+  std::error_code ignored_error;
+  return path != config_paths_.end() &&
+         std::filesystem::equivalent(path->second, config_path, ignored_error);
+}
+
 Result<> Grants::check_service(std::uint32_t user_id, const loader_wire::Service& service) const {
   TOCSIN_RETURN_IF_ERROR(check_user(user_id));
   if (user_id == 0) return {};

@@ -21,6 +21,8 @@ class Grants {
                                             Path state_directory);
 
   [[nodiscard]] Result<> check_user(std::uint32_t user_id) const;
+  // Whether the user's grant names that file.
+  [[nodiscard]] bool has_config_path(std::uint32_t user_id, const Path& config_path) const;
   // Reads the file anew.
   [[nodiscard]] Result<> check_service(std::uint32_t user_id,
                                        const loader_wire::Service& service) const;

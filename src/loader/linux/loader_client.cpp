@@ -70,12 +70,31 @@ bool may_have_attachments(const Path& socket_path) {
   return read_file_metadata(socket_path).mode != 0;
 }
 
+loader_wire::Service describe_agent(const Config& config) {
+  loader_wire::Service service;
+  service.set_instance(config.data_directory);
+  service.set_config_path(std::filesystem::absolute(config.requested_path));
+  return service;
+}
+
+loader_wire::Service describe_service(loader_wire::Service agent, const ServiceConfig& config) {
+  loader_wire::Service service = std::move(agent);
+  service.set_name(config.name);
+  service.set_unit(config.target.unit);
+  service.set_cgroup_directory(config.target.cgroup);
+  service.set_is_launched(!config.target.is_set());
+  service.set_is_enforced(config.guard.mode == GuardMode::Enforce);
+  service.set_capture_bytes(config.capture_bytes);
+  for (const std::uint16_t port : list_privileged_ports(config)) service.add_privileged_ports(port);
+  return service;
+}
+
 loader_wire::Request make_detachment_request(const Config& config) {
   loader_wire::Request request;
   request.set_action(loader_wire::Request::DETACH_OTHERS);
-  request.mutable_service()->set_instance(config.data_directory);
+  *request.mutable_service() = describe_agent(config);
   for (const ServiceConfig& service : config.services) {
-    if (service.target.is_set()) request.add_retained_names(service.name);
+    if (service.target.is_set()) *request.add_retained_services() = describe_service({}, service);
   }
   return request;
 }

@@ -11,19 +11,23 @@
 // Requests to tocsin-loader. If none listens at socket_path and the caller is root, they start one.
 namespace tocsin {
 
-inline constexpr std::size_t kMaxLoaderMessageBytes = std::size_t{32} << 10;
+inline constexpr std::size_t kMaxLoaderMessageBytes = std::size_t{64} << 10;
 
 struct LoaderReply {
   loader_wire::Response response;
   FileDescriptor descriptor;  // Valid if the action returns a channel.
 };
 
-// Returns once a loader serves the socket. It exits when it has no client.
+// Returns once a loader serves the socket. It exits when it is unused.
 [[nodiscard]] Result<> start_background_loader(const Path& socket_path,
                                                std::vector<std::string> options = {});
 
 // False if no service is attached through that socket. A loader leaves it behind otherwise.
 [[nodiscard]] bool may_have_attachments(const Path& socket_path);
+// The fields that all services of an agent share.
+[[nodiscard]] loader_wire::Service describe_agent(const Config& config);
+[[nodiscard]] loader_wire::Service describe_service(loader_wire::Service agent,
+                                                    const ServiceConfig& config);
 // The request that detaches the agent's units and cgroups that `config` lacks.
 [[nodiscard]] loader_wire::Request make_detachment_request(const Config& config);
 

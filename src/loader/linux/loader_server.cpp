@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "loader/linux/control_group.h"
 #include "platform/clock.h"
 #include "platform/linux/io/open_file.h"
 
@@ -92,7 +93,7 @@ void LoaderServer::serve_request(ConnectionIterator connection) {
   }
   const int network_namespace = message->descriptors.empty() ? -1 : message->descriptors[0].get();
   send_reply(socket, handle_loader_request(table_, grants_, connection->client, request,
-                                           network_namespace));
+                                           network_namespace, connection->token));
   last_request_time_ = get_current_time();
   call_when_readable(connection, &LoaderServer::close_connection);
 }
@@ -102,10 +103,14 @@ void LoaderServer::schedule_maintenance() {
   maintenance_timer_.async_wait([this](std::error_code /*error*/) {
     const bool is_idle = get_current_time() > last_request_time_ + kIdleTimeout;
     if (is_idle || !table_.get_records().empty()) table_.collect_garbage();
-    const bool has_launched_service =
-        std::ranges::any_of(table_.get_records(),
-                            [](const auto& entry) { return entry.second.service().is_launched(); });
-    if (exits_when_idle_ && is_idle && connections_.empty() && !has_launched_service)
+    table_.repair_attachments();
+    // The queue of an enforced service's held input would end with this process.
+    const bool is_needed = std::ranges::any_of(table_.get_records(), [](const auto& entry) {
+      const loader_wire::Attachment& record = entry.second;
+      return record.service().is_launched() ||
+             (record.service().is_enforced() && has_cgroup_processes(record.cgroup_directory()));
+    });
+    if (exits_when_idle_ && is_idle && connections_.empty() && !is_needed)
       return io_context_.stop();
     schedule_maintenance();
   });

@@ -15,8 +15,8 @@ namespace tocsin {
 // Not thread-safe. The event loop must not run after its destruction.
 class LoaderServer {
  public:
-  // With exits_when_idle, it stops the event loop once it has no client and no launched service,
-  // and has had no request for a few seconds. Other services stay attached.
+  // With exits_when_idle, it stops the event loop once it has no client, no launched service and no
+  // running enforced one, and has had no request for a few seconds. Other services stay attached.
   LoaderServer(asio::io_context& io_context, FileDescriptor listener, AttachmentTable& table,
                const Grants& grants, bool exits_when_idle);
 
@@ -24,6 +24,7 @@ class LoaderServer {
   struct Connection {
     asio::posix::stream_descriptor socket;
     UserIdentity client;
+    std::shared_ptr<void> token = std::make_shared<bool>();
   };
   using ConnectionIterator = std::list<Connection>::iterator;
 

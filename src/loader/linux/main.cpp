@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -15,6 +16,7 @@
 #include "loader/linux/loader_server.h"
 #include "loader/linux/systemd_descriptor_store.h"
 #include "platform/clock.h"
+#include "platform/linux/network/service_socket.h"
 #include "platform/linux/process/process_control.h"
 #include "platform/local_socket.h"
 
@@ -53,20 +55,32 @@ Result<LoaderDirectories> prepare_directories(const LoaderOptions& options) {
   return directories;
 }
 
-// Waits for another loader to exit, as one in the background soon does. With accepts_other_loader,
-// the result is invalid as soon as another one serves.
-Result<FileDescriptor> lock_runtime_directory(const Path& socket_path, bool accepts_other_loader) {
+// A loader in the background writes this into its lock file.
+constexpr std::string_view kBackgroundMarker = "background";
+
+// Ends a loader in the background, or waits for another one to exit. With --background or
+// --restore-gates, the result is instead invalid as soon as another one serves.
+Result<FileDescriptor> lock_runtime_directory(const Path& socket_path,
+                                              const LoaderOptions& options) {
   // A lock on the directory itself could be taken by any user.
   const Path path = socket_path.parent_path() / "lock";
   FileDescriptor lock(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
   if (!lock.is_valid()) return make_system_error("cannot open {}", path.native());
   const TimePoint deadline = get_current_time() + kLockTimeout;
+  int signalled_process_id = 0;
   while (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
-    if (accepts_other_loader && connect_local_socket(socket_path)) return FileDescriptor();
+    if (const Result<FileDescriptor> other = connect_local_socket(socket_path)) {
+      if (options.is_background || options.should_restore_gates) return FileDescriptor();
+      const auto peer = read_peer_credentials(other->get());
+      if (peer && peer->process_id > 0 && read_file(path).value_or("") == kBackgroundMarker &&
+          std::exchange(signalled_process_id, peer->process_id) != peer->process_id)
+        signal_process(peer->process_id, options.should_detach_all ? SIGUSR1 : SIGTERM);
+    }
     if (get_current_time() > deadline)
       return make_error("another loader serves {}", socket_path.native());
     std::this_thread::sleep_for(kLockPollInterval);
   }
+  if (ftruncate(lock.get(), 0) != 0) return make_system_error("cannot clear {}", path.native());
   return lock;
 }
 
@@ -81,11 +95,6 @@ Result<> move_to_background(const Path& log_path) {
   return redirect_standard_streams(log.get());
 }
 
-void detach_all_services(AttachmentTable& table) {
-  while (!table.get_records().empty()) table.detach_service(table.get_records().begin()->first);
-  table.collect_garbage();
-}
-
 Result<> run_loader(const LoaderOptions& options) {
   raise_descriptor_limit();
   ignore_write_signals();
@@ -97,15 +106,13 @@ Result<> run_loader(const LoaderOptions& options) {
                                                             ? directories.runtime
                                                             : Path(options.state_directory)));
   const Path socket_path = std::filesystem::absolute(options.socket_path);
-  TOCSIN_ASSIGN_OR_RETURN(
-      lock,
-      lock_runtime_directory(socket_path, options.is_background || options.should_restore_gates));
+  TOCSIN_ASSIGN_OR_RETURN(lock, lock_runtime_directory(socket_path, options));
   if (!lock.is_valid()) return {};
   // The environment of one in the background is that of an agent's unit.
   AttachmentTable table(
       directories, options.is_background ? std::make_shared<DescriptorStore>() : systemd_store);
   if (options.should_detach_all)
-    return table.load_records().map([&] { detach_all_services(table); });
+    return table.load_records().and_then([&] { return table.detach_all_services(); });
 
   TOCSIN_ASSIGN_OR_RETURN(listener, listen_local_socket(socket_path, 0666));
   // The socket file stays, and tells the agent that services are attached.
@@ -116,9 +123,15 @@ Result<> run_loader(const LoaderOptions& options) {
   asio::signal_set signals(io_context, SIGINT, SIGTERM, SIGUSR1);
   signals.async_wait([&](std::error_code /*error*/, int signal_number) {
     // For the package's removal. Unlike --detach-all, a running loader still has the held input.
-    if (signal_number == SIGUSR1) detach_all_services(table);
+    if (const Result<> result = signal_number == SIGUSR1 ? table.detach_all_services() : Result<>();
+        !result)
+      spdlog::error("{}", result.error().message);
     io_context.stop();
   });
+  if (options.is_background) {
+    listen(listener.get(), SOMAXCONN);  // SO_PEERCRED names the process that has last called it.
+    std::ignore = write_file(directories.runtime / "lock", kBackgroundMarker);
+  }
   TOCSIN_RETURN_IF_ERROR(table.load_records());
   systemd_store->remove_unused_descriptors();
   const LoaderServer server(io_context, std::move(listener), table, grants, options.is_background);
@@ -151,7 +164,7 @@ int main(int argument_count, char** arguments) try {
       ->type_name("USER=FILE");
   CLI::Option* const background =
       parser.add_flag("--background", options.is_background,
-                      "Return once a loader serves the socket; it exits when it has no client");
+                      "Return once a loader serves the socket; it exits when it is unused");
   parser
       .add_flag("--detach-all", options.should_detach_all,
                 "Detach every service and exit; stop the agents and the loader first")

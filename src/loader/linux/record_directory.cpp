@@ -26,9 +26,9 @@ Result<AttachmentRecords> RecordDirectory::load_records() const {
     const Path& path = entry.path();
     if (path.extension() != kRecordExtension) continue;
     const auto service_id = std::strtoul(path.stem().c_str(), nullptr, 10);
+    TOCSIN_ASSIGN_OR_RETURN(encoding, read_file(path));
     loader_wire::Attachment record;
-    if (service_id != 0 && service_id < kServiceIdLimit &&
-        record.ParseFromString(read_file(path).value_or("")) &&
+    if (service_id != 0 && service_id < kServiceIdLimit && record.ParseFromString(encoding) &&
         !record.cgroup_directory().empty()) {
       records[service_id] = std::move(record);
       continue;

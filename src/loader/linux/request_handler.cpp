@@ -1,5 +1,7 @@
 #include "loader/linux/request_handler.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "alert/alert.h"
@@ -46,6 +48,7 @@ Result<Attachment> resolve_service(const Service& service, UserIdentity client,
     return make_error("service={} needs either a unit or a cgroup", service.name());
   Attachment record;
   *record.mutable_service() = service;
+  record.set_has_current_mode(true);
   record.set_user_id(client.user_id);
   record.set_group_id(client.group_id);
   record.set_cgroup_directory(service.cgroup_directory());
@@ -66,9 +69,10 @@ Result<Attachment> authorise_service(const Grants& grants, UserIdentity client,
   const auto encode_granted_fields = [](Service fields) {
     fields.clear_is_enforced();
     fields.clear_capture_bytes();
+    fields.clear_config_path();
     return fields.SerializeAsString();
   };
-  if (previous == nullptr ||
+  if (previous == nullptr || !is_owner(client, *previous) ||
       encode_granted_fields(previous->service()) != encode_granted_fields(service)) {
     TOCSIN_RETURN_IF_ERROR(grants.check_service(client.user_id, service));
   }
@@ -92,17 +96,60 @@ Result<> restart_service(const Attachment& record, bool is_forced) {
   return systemd.restart_unit(record.unit());
 }
 
-void detach_other_services(AttachmentTable& table, UserIdentity client, const Request& request) {
-  const AttachmentRecords& records = table.get_records();
-  for (auto entry = records.begin(); entry != records.end();) {
-    const auto& [service_id, record] = *entry++;
-    const Service& service = record.service();
-    if (service.instance() == request.service().instance() && !service.is_launched() &&
-        is_owner(client, record) &&
-        std::ranges::count(request.retained_names(), service.name()) == 0) {
-      table.detach_service(service_id);
+// A change between an alias, the unit's name and its cgroup is no change of the target.
+bool is_target(const Service& service, const Attachment& record) {
+  if (service.unit().empty()) return service.cgroup_directory() == record.cgroup_directory();
+  if (service.unit() == record.unit() || service.unit() == record.service().unit()) return true;
+  Attachment located;
+  if (!locate_attachment(service.unit(), located)) return service.name() == record.service().name();
+  return located.unit() == record.unit() || located.cgroup_directory() == record.cgroup_directory();
+}
+
+bool is_retained(const Request& request, const Attachment& record) {
+  const auto is_unchanged = [&](const Service& service) {
+    return service.unit() == record.service().unit() &&
+           service.cgroup_directory() == record.service().cgroup_directory();
+  };
+  // The first search asks systemd nothing.
+  return std::ranges::any_of(request.retained_services(), is_unchanged) ||
+         std::ranges::any_of(request.retained_services(),
+                             [&](const Service& service) { return is_target(service, record); });
+}
+
+bool is_same_agent(const Grants& grants, UserIdentity client, const Service& agent,
+                   const Attachment& record) {
+  const Service& service = record.service();
+  // Root may have run the agent of the client's own file.
+  if (!is_owner(client, record))
+    return grants.has_config_path(client.user_id, service.config_path());
+  return service.instance() == agent.instance() ||
+         (!agent.config_path().empty() && service.config_path() == agent.config_path());
+}
+
+LoaderReply detach_other_services(AttachmentTable& table, const Grants& grants, UserIdentity client,
+                                  const Request& request) {
+  LoaderReply reply;
+  for (const auto& [service_id, record] : AttachmentRecords(table.get_records())) {
+    if (record.service().is_launched() ||
+        !is_same_agent(grants, client, request.service(), record) || is_retained(request, record))
+      continue;
+    if (const Result<> result = table.detach_service(service_id); !result) {
+      spdlog::error("service={}: {}", record.service().name(), result.error().message);
+      reply.response.set_is_pending(true);
     }
   }
+  return reply;
+}
+
+Result<> detach_unit(AttachmentTable& table, UserIdentity client, const Service& service) {
+  if (client.user_id != 0 || service.unit().empty())
+    return make_error("only root can detach another agent's unit, and must name it");
+  for (const auto& [service_id, record] : AttachmentRecords(table.get_records())) {
+    if (!is_target(service, record)) continue;
+    TOCSIN_RETURN_IF_ERROR(table.check_unused(service_id));
+    TOCSIN_RETURN_IF_ERROR(table.detach_service(service_id));
+  }
+  return {};
 }
 
 LoaderReply make_channel_reply(FileDescriptor channel) { return {{}, std::move(channel)}; }
@@ -112,17 +159,17 @@ LoaderReply make_empty_reply() { return {}; }
 
 Result<LoaderReply> handle_loader_request(AttachmentTable& table, const Grants& grants,
                                           UserIdentity client, const Request& request,
-                                          int network_namespace) {
+                                          int network_namespace,
+                                          const std::weak_ptr<void>& connection_token) {
+  const Service& service = request.service();
   if (request.action() == Request::DETACH_OTHERS) {
     grants.record_policy_version(client.user_id);
-    detach_other_services(table, client, request);
-    return make_empty_reply();
+    return detach_other_services(table, grants, client, request);
   }
-  const Service& service = request.service();
+  if (request.action() == Request::DETACH_UNIT)
+    return detach_unit(table, client, service).map(make_empty_reply);
   const std::optional<ServiceId> service_id = table.find_service(service);
   const Attachment* const attached = service_id ? &table.get_records().at(*service_id) : nullptr;
-  if (attached != nullptr && !is_owner(client, *attached))
-    return make_error("service={} belongs to user_id={}", service.name(), attached->user_id());
 
   if (request.action() == Request::CHECK && service.is_launched())
     return table.load_hooks().map(make_empty_reply);  // Its cgroup does not exist yet.
@@ -131,12 +178,15 @@ Result<LoaderReply> handle_loader_request(AttachmentTable& table, const Grants& 
         record, authorise_service(grants, client, service, attached, table.get_cgroup_root()));
     if (request.action() == Request::CHECK) return check_service(table, record);
     TOCSIN_ASSIGN_OR_RETURN(
-        reply, table.attach_service(record, network_namespace).map(make_channel_reply));
+        reply,
+        table.attach_service(record, network_namespace, connection_token).map(make_channel_reply));
     reply.response.set_cgroup_directory(record.cgroup_directory());
     return reply;
   }
 
   if (!service_id) return make_error("service={} is not attached", escape_bytes(service.name()));
+  if (!is_owner(client, *attached))
+    return make_error("service={} belongs to user_id={}", service.name(), attached->user_id());
   switch (request.action()) {
     case Request::CONNECT_OBSERVER:
       return table.open_observer_channel(*service_id).map(make_channel_reply);

@@ -144,6 +144,24 @@ Result<std::string> SystemdClient::get_service_type(const std::string& name) {
   return get_property(get_unit_path(name), kServiceInterface, "Type");
 }
 
+Result<bool> SystemdClient::has_drop_in(const std::string& name, const Path& path) {
+  TOCSIN_ASSIGN_OR_RETURN(
+      paths,
+      get_related_units(is_template_unit(name) ? get_sample_instance(name) : name, "DropInPaths"));
+  return std::ranges::count(paths, path.native()) != 0;
+}
+
+Result<std::uint64_t> SystemdClient::get_load_time_us() {
+  constexpr const char* kProperty = "UnitsLoadTimestampMonotonic";
+  BusError error;
+  std::uint64_t time_us = 0;
+  if (sd_bus_get_property_trivial(bus_.get(), kDestination, kManagerPath, kManagerInterface,
+                                  kProperty, &error, 't', &time_us) < 0) {
+    return error.describe_failure(kProperty);
+  }
+  return time_us;
+}
+
 Result<UnitRun> SystemdClient::describe_run(const std::string& name) {
   BusError error;
   sd_bus_message* reply = nullptr;

@@ -47,6 +47,10 @@ class SystemdClient {
   // instances.
   [[nodiscard]] Result<UnitLocation> locate_unit(const std::string& name);
   [[nodiscard]] Result<std::string> get_service_type(const std::string& name);
+  // Whether systemd has loaded that file for the unit.
+  [[nodiscard]] Result<bool> has_drop_in(const std::string& name, const Path& path);
+  // Changes with each `systemctl daemon-reload`. Of CLOCK_MONOTONIC.
+  [[nodiscard]] Result<std::uint64_t> get_load_time_us();
   // Also through other units.
   [[nodiscard]] Result<bool> is_ordered_before(const std::string& name,
                                                const std::string& other_name);

@@ -1,5 +1,7 @@
 #include "observer/linux/observer_process.h"
 
+#include <unistd.h>
+
 #include <charconv>
 #include <csignal>
 
@@ -42,6 +44,15 @@ Result<ObserverOptions> parse_observer_arguments(const std::vector<std::string>&
 
 Result<FileDescriptor> connect_observer(const Path& socket_path) {
   return connect_local_socket(socket_path);
+}
+
+bool is_outdated_observer(int channel) {
+  const auto peer = read_peer_credentials(channel);
+  // Until the observer has called listen, the peer is its loader. That of version 0.6.0 never does.
+  if (!peer || peer->process_id <= 0 || peer->process_id == getpid()) return false;
+  const FileMetadata installed = read_file_metadata(get_sibling_path("tocsin-observer"));
+  return installed.mode != 0 &&
+         !installed.is_same_file(read_file_metadata(fmt::format("/proc/{}/exe", peer->process_id)));
 }
 
 void stop_observer(const Path& socket_path) {

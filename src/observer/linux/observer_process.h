@@ -35,5 +35,7 @@ void stop_observer(const Path& socket_path);
 // For the observer's main function.
 [[nodiscard]] Result<ObserverOptions> parse_observer_arguments(
     const std::vector<std::string>& arguments);
+// Whether an upgrade has replaced the program of the observer at the other end.
+[[nodiscard]] bool is_outdated_observer(int channel);
 
 }  // namespace tocsin

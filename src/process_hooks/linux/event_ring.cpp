@@ -14,6 +14,7 @@ Result<std::unique_ptr<EventRing>> EventRing::create(const Path& pin_directory,
   auto ring = std::make_unique<EventRing>();
   ring->handler_ = std::move(handler);
   ring->servers_ = FileDescriptor(bpf_obj_get((pin_directory / "service_servers").c_str()));
+  ring->starts_ = FileDescriptor(bpf_obj_get((pin_directory / "service_starts").c_str()));
   ring->service_id_ = service_id;
   const int map =
       bpf_map_create(BPF_MAP_TYPE_RINGBUF, "tocsin_events", 0, 0, kEventRingBytes, nullptr);
@@ -36,6 +37,20 @@ EventRing::~EventRing() { ring_buffer__free(buffer_); }
 void EventRing::set_server(std::uint32_t process_id) {
   const ServerRecord record{process_id};
   bpf_map_update_elem(servers_.get(), &service_id_, &record, BPF_ANY);
+}
+
+void EventRing::record_server_end() {
+  ServerRecord record{};
+  if (bpf_map_lookup_elem(servers_.get(), &service_id_, &record) != 0 || record.end_time_ns != 0)
+    return;
+  record.end_time_ns = 1;  // No process began within that lifetime.
+  bpf_map_update_elem(servers_.get(), &service_id_, &record, BPF_ANY);
+}
+
+TimePoint EventRing::read_start_time() const {
+  std::uint64_t time_ns = 0;
+  bpf_map_lookup_elem(starts_.get(), &service_id_, &time_ns);
+  return TimePoint(Duration(time_ns));
 }
 
 void EventRing::consume_events() {

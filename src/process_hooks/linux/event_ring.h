@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 
+#include "common/time.h"
 #include "platform/file_descriptor.h"
 #include "platform/files.h"
 #include "process_hooks/linux/kernel_abi.h"
@@ -34,12 +35,17 @@ class EventRing {
   void consume_events();
   // Starts a new ServerRecord, in which the kernel notes a failure of this process.
   void set_server(std::uint32_t process_id);
+  // For a process that may have ended before set_server.
+  void record_server_end();
+  // See service_starts.bpf.h.
+  [[nodiscard]] TimePoint read_start_time() const;
 
  private:
   static constexpr int kMaxBatchCount = 256;
 
   FileDescriptor map_;
   FileDescriptor servers_;
+  FileDescriptor starts_;
   std::uint32_t service_id_ = 0;
   ring_buffer* buffer_ = nullptr;
   EventHandler handler_;

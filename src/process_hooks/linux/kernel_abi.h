@@ -36,6 +36,9 @@ struct ServerRecord {
   __u64 process_id;  // Of the process that the observer regards as the service's server.
   __u64 crash_time_ns;
   __u64 failure_time_ns;  // When it ended, if that followed a crash or SIGKILL.
+  // Its lifetime, of CLOCK_MONOTONIC. Both are 0 until it has ended.
+  __u64 birth_time_ns;
+  __u64 end_time_ns;
 };
 
 // Each component of an attached cgroup's path is a node, which outlives the cgroup itself.

@@ -1,6 +1,7 @@
 // Follows the services' cgroups, and reports the crashes, execs and listeners of their tasks. No
 // program changes a task, and none records anything about a task outside those cgroups.
 #include "process_hooks/linux/effect_events.bpf.h"
+#include "process_hooks/linux/service_starts.bpf.h"
 // libbpf's headers need the kernel's.
 #include <bpf/bpf_tracing.h>
 
@@ -9,7 +10,7 @@ char LICENSE[] SEC("license") = "GPL";  // The kernel requires it for the helper
 enum { SIGHUP = 1, SIGILL = 4, SIGTRAP = 5, SIGABRT = 6, SIGBUS = 7, SIGFPE = 8, SIGUSR1 = 10 };
 enum { SIGSEGV = 11, SIGUSR2 = 12, SIGSYS = 31, SIG_DFL = 0, SIG_IGN = 1, SI_KERNEL = 0x80 };
 enum { SIGKILL = 9, SYS_exit_group = 231, kReturnOpcode = 0xc3 };
-enum { SYS_connect = 42, kMaxFailedArgumentCount = 32 };
+enum { SYS_connect = 42, kMaxFailedArgumentCount = 32, kMaxAncestorCount = 16 };
 static const __u64 kMaxHandlerTimeNs = 5000000000;
 static const __u64 kMinSignalIntervalNs = 100000000;
 
@@ -18,6 +19,24 @@ struct SignalInfo {
   int number, error, code;
   __u64 fault_address;
 };
+
+// libbpf ignores the suffix of a name, from its three underscores on.
+#pragma clang attribute push(__attribute__((preserve_access_index)), apply_to = record)
+typedef struct {
+  int counter;
+} atomic_t;
+struct signal_struct {
+  atomic_t live;  // The threads that have not begun to exit.
+};
+struct css_set;
+struct task_struct___lineage {
+  struct signal_struct* signal;
+  struct css_set* cgroups;
+  struct task_struct___lineage* real_parent;
+  struct task_struct___lineage* group_leader;
+  __u64 start_time;
+};
+#pragma clang attribute pop
 
 // A process is named by its start time, because process IDs are reused.
 struct FaultSite {
@@ -191,7 +210,35 @@ int BPF_PROG(observe_exit, struct task_struct* task) {
   struct ServerRecord* server = find_current_server(service_id);
   if (server && (task->exit_code == SIGKILL || time_ns - server->crash_time_ns < kMaxHandlerTimeNs))
     server->failure_time_ns = time_ns;
+  if (server && ((struct task_struct___lineage*)task)->signal->live.counter == 0) {
+    server->birth_time_ns = task->group_leader->start_time;
+    server->end_time_ns = bpf_ktime_get_ns();
+  }
   return 0;
+}
+
+// Whether the task's first ancestor in its cgroup began while the server ran. It is then a worker
+// that finishes its sessions, and neither the service's manager nor a start script.
+static __always_inline bool descends_from_server(const struct task_struct___lineage* task,
+                                                 const struct ServerRecord* server) {
+  const struct css_set* const cgroups = BPF_CORE_READ(task, cgroups);
+  for (int level = 0; level < kMaxAncestorCount; ++level) {
+    const struct task_struct___lineage* const parent = BPF_CORE_READ(task, real_parent);
+    if (BPF_CORE_READ(parent, cgroups) != cgroups) break;
+    task = parent;
+  }
+  const __u64 birth_time_ns = BPF_CORE_READ(task, group_leader, start_time);
+  return birth_time_ns > server->birth_time_ns && birth_time_ns < server->end_time_ns;
+}
+
+// The observer would notice the new program only after it has read input.
+static __noinline void record_start(__u32 service_id) {
+  const struct ServerRecord* server = bpf_map_lookup_elem(&service_servers, &service_id);
+  __u64* const start_time_ns = bpf_map_lookup_elem(&service_starts, &service_id);
+  if (!server || !start_time_ns) return;
+  if (server->end_time_ns ? !descends_from_server((void*)bpf_get_current_task(), server)
+                          : find_current_server(service_id) != 0)
+    *start_time_ns = bpf_ktime_get_boot_ns();
 }
 
 // Returns the number of copied bytes.
@@ -209,6 +256,7 @@ SEC("tp_btf/sched_process_exec")
 int BPF_PROG(observe_exec, struct task_struct* task, int old_id, struct linux_binprm* program) {
   const __u32 service_id = find_current_service();
   if (!service_id) return 0;
+  record_start(service_id);
   const __u32 buffer_index = 0;
   struct ExecEvent* event = bpf_map_lookup_elem(&exec_buffers, &buffer_index);
   if (!event) return 0;

@@ -163,6 +163,12 @@ Result<std::unique_ptr<ProcessHooks>> ProcessHooks::load(const Path& pin_directo
   TOCSIN_RETURN_IF_ERROR(ModuleHolds::load(pin_directory));
   auto hooks = std::make_unique<ProcessHooks>();
   hooks->pin_directory_ = pin_directory;
+  bpf_program* program = nullptr;
+  bpf_object__for_each_program(program, skeleton->obj) {
+    hooks->programs_[pin_directory / kLinkDirectory / bpf_program__name(program)] =
+        FileDescriptor(fcntl(bpf_program__fd(program), F_DUPFD_CLOEXEC, 0));
+  }
+  hooks->event_rings_ = duplicate_map(skeleton->maps.event_rings);
   hooks->cgroup_nodes_ = duplicate_map(skeleton->maps.cgroup_nodes);
   hooks->followed_cgroups_ = duplicate_map(skeleton->maps.followed_cgroups);
   hooks->service_cgroups_ = duplicate_map(skeleton->maps.service_cgroups);
@@ -176,6 +182,19 @@ bool ProcessHooks::has_other_layout(const Path& pin_directory) {
   const auto marker = std::ranges::find_if(entries, is_layout_marker);
   if (marker != entries.end()) return *marker != get_layout_marker(pin_directory);
   return kProcessLayoutVersion != 1 && !entries.empty();
+}
+
+bool ProcessHooks::restore_links() {
+  bool has_attached = false;
+  for (const auto& [path, program] : programs_) {
+    std::error_code error;
+    if (filesystem::exists(path, error) || error) continue;
+    filesystem::create_directory(path.parent_path(), error);
+    // A program of type tp_btf names its tracepoint itself.
+    const FileDescriptor link(bpf_raw_tracepoint_open(nullptr, program.get()));
+    has_attached |= link.is_valid() && bpf_obj_pin(link.get(), path.c_str()) == 0;
+  }
+  return has_attached;
 }
 
 ServerRecord ProcessHooks::read_server(std::uint32_t service_id) const {
@@ -205,16 +224,17 @@ Result<> ProcessHooks::attach_service(std::uint32_t service_id, const Path& cgro
   TOCSIN_ASSIGN_OR_RETURN(path, split_cgroup_path(cgroup_directory));
   std::vector<PathNode> nodes = read_path_nodes(cgroup_nodes_.get(), path);
   const std::uint32_t previous_id = std::exchange(nodes.back().value.service_id, service_id);
-  if (previous_id == service_id) return {};
-  if (previous_id != 0)
+  if (previous_id != 0 && previous_id != service_id)
     return make_error("cgroup={} belongs to another service", cgroup_directory.string());
-  const ObserverRecord observer{read_file_metadata("/proc/self/ns/pid").inode};
-  TOCSIN_RETURN_IF_ERROR(update_map(service_observers_, service_id, observer));
+  if (previous_id == 0) {
+    const ObserverRecord observer{read_file_metadata("/proc/self/ns/pid").inode};
+    TOCSIN_RETURN_IF_ERROR(update_map(service_observers_, service_id, observer));
+  }
   const std::uint64_t root_id = nodes.front().key.parent_node_id;
   TOCSIN_RETURN_IF_ERROR(update_map(followed_cgroups_, root_id, root_id));
   // The kernel follows a node from the update on, so no cgroup that is created meanwhile is missed.
   for (PathNode& node : nodes) {
-    ++node.value.user_count;
+    if (previous_id == 0) ++node.value.user_count;
     TOCSIN_RETURN_IF_ERROR(update_map(cgroup_nodes_, node.key, node.value));
     const std::uint64_t cgroup_id = read_cgroup_id(node.directory);
     if (cgroup_id == 0) continue;
@@ -226,11 +246,17 @@ Result<> ProcessHooks::attach_service(std::uint32_t service_id, const Path& cgro
 }
 
 void ProcessHooks::detach_service(std::uint32_t service_id, const Path& cgroup_directory) {
+  ModuleHolds::remove_service(pin_directory_, service_id);
+  remove_cgroup(service_id, cgroup_directory);
+  bpf_map_delete_elem(event_rings_.get(), &service_id);
+  std::ignore = update_map(service_servers_, service_id, ServerRecord{});
+}
+
+void ProcessHooks::remove_cgroup(std::uint32_t service_id, const Path& cgroup_directory) {
   const auto path = split_cgroup_path(cgroup_directory);
   if (!path) return;
   std::vector<PathNode> nodes = read_path_nodes(cgroup_nodes_.get(), *path);
   if (std::exchange(nodes.back().value.service_id, 0) != service_id) return;
-  ModuleHolds::remove_service(pin_directory_, service_id);
   for (PathNode& node : nodes) {
     if (--node.value.user_count != 0) {
       std::ignore = update_map(cgroup_nodes_, node.key, node.value);

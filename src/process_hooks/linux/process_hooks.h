@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 
 #include "platform/file_descriptor.h"
@@ -28,13 +29,20 @@ class ProcessHooks {
   // The cgroup need not exist, and may be removed and created again. Idempotent. Fails if another
   // service has that cgroup. service_id is in 1..kServiceIdLimit-1, and not otherwise in use.
   [[nodiscard]] Result<> attach_service(std::uint32_t service_id, const Path& cgroup_directory);
+  // For a service that attach_service has given another cgroup. Idempotent.
+  void remove_cgroup(std::uint32_t service_id, const Path& cgroup_directory);
   // Idempotent.
   void detach_service(std::uint32_t service_id, const Path& cgroup_directory);
+
+  // Attaches the programs again whose pin has been removed. Returns whether it has attached one.
+  bool restore_links();
 
   [[nodiscard]] ServerRecord read_server(std::uint32_t service_id) const;
 
  private:
   Path pin_directory_;
+  std::map<Path, FileDescriptor> programs_;  // By the path of their link.
+  FileDescriptor event_rings_;
   FileDescriptor cgroup_nodes_;
   FileDescriptor followed_cgroups_;
   FileDescriptor service_cgroups_;

@@ -103,6 +103,7 @@ struct EventEncoder {
     }
     encode_strings(service.unprotected_ports, ready.mutable_unprotected_ports());
     encode_strings(service.port_warnings, ready.mutable_port_warnings());
+    ready.set_start_time_ns(service.start_time.time_since_epoch().count());
     ready.set_carries_build_flag(service.build_flag != nullptr);
     if (service.build_flag) descriptors.push_back(service.build_flag->get_descriptor()->get());
   }
@@ -192,7 +193,8 @@ Result<ServiceEvent> decode_ready(const wire::Ready& ready, int process_id,
                         {ready.unprotected_ports().begin(), ready.unprotected_ports().end()},
                         escape_bytes(ready.version()),
                         escape_bytes(ready.tls_error()),
-                        {ready.port_warnings().begin(), ready.port_warnings().end()}};
+                        {ready.port_warnings().begin(), ready.port_warnings().end()},
+                        TimePoint(Duration(ready.start_time_ns()))};
 }
 
 Result<ServiceEvent> decode_crash(const wire::Crash& message, ServiceCrash crash) {
