@@ -11,16 +11,30 @@ namespace {
 
 constexpr std::size_t kMaxRetainedQueryCount = 64;
 
+bool has_redirection(const ExecCall& call) {
+  return std::ranges::any_of(
+      find_call_elements(call.path, call.arguments), [](const SourceText& element) {
+        return is_shell_marker(element) && element.text == kRedirectionMarker;
+      });
+}
+
 }  // namespace
+
+void ExecGate::set_agent_connected(bool is_connected, TimePoint current_time) {
+  is_agent_connected_ = is_connected;
+  if (is_connected) {
+    disconnection_time_.reset();
+  } else if (!disconnection_time_) {
+    disconnection_time_ = current_time;
+  }
+}
 
 void ExecGate::clear_allowlist() {
   allowlist_ = {};
   open_queries_.clear();
 }
 
-bool ExecGate::is_allowed(const ExecCall& call, CallRisk risk) const {
-  if (is_effect_type(call.type)) return false;
-  if (allowlist_.has_call(call, risk)) return true;
+bool ExecGate::has_only_allowed_programs(const ExecCall& call) const {
   const std::vector<SourceText> names = find_program_names(call.path, call.arguments);
   const auto is_listed = [this](const SourceText& name) {
     return std::ranges::count(allowed_programs_, name.text) > 0;
@@ -37,11 +51,22 @@ ExecAction ExecGate::admit_call(int task_id, const ExecCall& call, CallRisk risk
   const ExecAction decided_action = is_decided ? released->action : ExecAction::Pause;
   remove_task(task_id);
   if (is_decided) return decided_action;
-  if (is_allowed(call, risk)) return ExecAction::Run;
+  if (!is_effect_type(call.type)) {
+    if (allowlist_.has_call(call, risk)) return ExecAction::Run;
+    if (has_only_allowed_programs(call)) {
+      if (!has_redirection(call)) return ExecAction::Run;
+      // It runs unless a client has chosen the redirection.
+      risk = std::min(risk, CallRisk::Familiar);
+      if (allowlist_.has_call(call, risk)) return ExecAction::Run;
+    }
+  }
   const ExecAction action =
       risk == CallRisk::High || risk == CallRisk::Suspect ? ExecAction::Fail : ExecAction::Run;
   const std::size_t paused_count = std::ranges::count(paused_calls_, risk, &PausedCall::risk);
   if (paused_count == kMaxPausedCallCount) return action;
+  if (action == ExecAction::Run && disconnection_time_ &&
+      current_time >= *disconnection_time_ + kRunTimeout)
+    return action;
   const Duration timeout = action == ExecAction::Fail ? kFailTimeout : kRunTimeout;
   const std::uint64_t signature_hash =
       is_effect_type(call.type) ? hash_bytes(call.path) : hash_exec_signature(call);
@@ -118,6 +143,13 @@ void ExecGate::apply_decision(const ExecDecision& decision, TimePoint current_ti
 std::optional<int> ExecGate::take_released_task(TimePoint current_time) {
   for (PausedCall& paused : paused_calls_) {
     if (paused.state == PausedCall::State::Released || paused.release_time > current_time) continue;
+    const TimePoint final_time = paused.pause_time + kMaxPauseDuration;
+    if (is_agent_connected_ && paused.state == PausedCall::State::Waiting &&
+        paused.action == ExecAction::Fail && current_time < final_time) {
+      paused.release_time = std::min(current_time + kFailTimeout, final_time);
+      send_queries(current_time);
+      continue;
+    }
     if (std::exchange(paused.state, PausedCall::State::Released) == PausedCall::State::Waiting)
       send_queries(current_time);
     return paused.task_id;

@@ -33,10 +33,15 @@ class ExecGate {
   ExecGate(std::uint64_t first_query_id, std::function<void(const ExecQuery&)> send_query)
       : next_query_id_(first_query_id), send_query_(std::move(send_query)) {}
 
-  // Calls that run only these programs, also through a shell, need no review.
+  // Calls that run only these programs, also through a shell, need no review unless they redirect.
   void set_allowed_programs(std::vector<std::string> programs) {
     allowed_programs_ = std::move(programs);
   }
+  // While the agent is connected, a call that would fail for lack of an answer is queried again, up
+  // to kMaxPauseDuration. Once it has been away for kRunTimeout, a call that would run does not
+  // pause.
+  void set_agent_connected(bool is_connected, TimePoint current_time);
+  [[nodiscard]] bool is_agent_away() const { return disconnection_time_.has_value(); }
   // For a change of the filters, which may withdraw what a review has allowed.
   void clear_allowlist();
   [[nodiscard]] const ExecAllowlist& get_allowlist() const { return allowlist_; }
@@ -74,10 +79,12 @@ class ExecGate {
     TimePoint deadline;    // Later calls do not wait for it from then on, but its answer counts.
   };
 
-  [[nodiscard]] bool is_allowed(const ExecCall& call, CallRisk risk) const;
+  [[nodiscard]] bool has_only_allowed_programs(const ExecCall& call) const;
   void send_queries(TimePoint current_time);
   void extend_deadlines(OpenQuery& open, TimePoint current_time);
 
+  bool is_agent_connected_ = false;
+  std::optional<TimePoint> disconnection_time_;
   std::uint64_t next_query_id_;
   std::function<void(const ExecQuery&)> send_query_;
   std::vector<std::string> allowed_programs_;

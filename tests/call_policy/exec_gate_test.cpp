@@ -163,6 +163,37 @@ TEST_F(ExecGateTest, listed_programs_need_no_review) {
   EXPECT_EQ(gate_.admit_call(1, {"/tmp/sh", {"sh", "-c", "sort"}}, High, current_time_), Pause);
 }
 
+TEST_F(ExecGateTest, a_redirection_of_a_listed_program_runs_unless_a_review_refuses_it) {
+  gate_.set_allowed_programs({"sort"});
+  for (const ExecVerdict verdict : {Refuse, AllowCall}) {
+    ASSERT_EQ(admit_script(1, "sort > file"), Pause);
+    EXPECT_EQ(queries_.back().risk, Familiar);
+    answer_last_query(verdict);
+    ASSERT_EQ(gate_.take_released_task(current_time_), 1);
+    EXPECT_EQ(admit_script(1, "sort > file"), verdict == Refuse ? Fail : ExecAction::Run);
+  }
+  EXPECT_TRUE(is_cleared("sort > file"));
+  EXPECT_FALSE(is_cleared("sort > other"));
+}
+
+TEST_F(ExecGateTest, a_stalled_agent_delays_a_call_and_only_an_absent_one_fails_it) {
+  gate_.set_agent_connected(true, current_time_);
+  ASSERT_EQ(admit_script(1, "sort"), Pause);
+  current_time_ += 3 * ExecGate::kFailTimeout;
+  ASSERT_EQ(gate_.take_released_task(current_time_), std::nullopt);
+  EXPECT_EQ(queries_.size(), 2);
+  answer_last_query(AllowCall);
+  ASSERT_EQ(gate_.take_released_task(current_time_), 1);
+  EXPECT_EQ(admit_script(1, "sort"), ExecAction::Run);
+
+  gate_.set_agent_connected(false, current_time_);
+  ASSERT_EQ(admit_script(1, "uniq"), Pause);
+  current_time_ += ExecGate::kFailTimeout;
+  ASSERT_EQ(gate_.take_released_task(current_time_), 1);
+  EXPECT_EQ(admit_script(1, "uniq"), Fail);
+  EXPECT_EQ(admit_script(1, "uniq", Familiar), ExecAction::Run);
+}
+
 TEST(ExecAllowlistTest, keeps_every_cleared_call_of_random_arguments) {
   for (unsigned seed = 0; seed < 200; ++seed) {
     std::mt19937 random(seed);

@@ -4,8 +4,10 @@
 #include <dlfcn.h>
 #include <immintrin.h>
 #include <linux/filter.h>
+#include <linux/io_uring.h>
 #include <linux/seccomp.h>
 #include <netinet/in.h>
+#include <poll.h>
 #include <spawn.h>
 #include <sys/epoll.h>
 #include <sys/mman.h>
@@ -210,6 +212,70 @@ EXPORTED long end_blocking_calls(Request /*request*/) {
   send(blocking_pair[1], "e", 1, 0);
   std::string bytes(kBlockingWriteBytes, '\0');
   return recv(blocking_pair[1], bytes.data(), bytes.size(), MSG_WAITALL);
+}
+
+// Returns the status of a child that blocks every signal, loads the library in the text, and exits
+// with the number of a pending signal.
+EXPORTED long load_with_blocked_signals(Request request) {
+  const pid_t child = fork();
+  if (child != 0) {
+    int status = 0;
+    waitpid(child, &status, 0);
+    return status;
+  }
+  sigset_t signals;
+  sigfillset(&signals);
+  sigprocmask(SIG_BLOCK, &signals, nullptr);
+  load_library(request);
+  const timespec timeout{};
+  _exit(std::max(sigtimedwait(&signals, nullptr, &timeout), 0));
+}
+
+// Returns the first status of a child that loads the library in the text, or else stops itself.
+EXPORTED long wait_for_stop_or_exit(Request request) {
+  const pid_t child = fork();
+  if (child == 0) _exit(request.length == 0 ? raise(SIGSTOP) : load_library(request));
+  int status = 0;
+  waitpid(child, &status, WUNTRACED);
+  if (WIFSTOPPED(status) && kill(child, SIGKILL) == 0) waitpid(child, nullptr, 0);
+  return status;
+}
+
+// Returns the status of a vfork child that runs /bin/true after send_input.
+EXPORTED long spawn_after_input(Request /*request*/) {
+  const pid_t child = vfork();
+  if (child == 0) {
+    char byte = 0;
+    _exit(read(blocking_pair[0], &byte, 1) == 1 ? execl("/bin/true", "true", nullptr) : 1);
+  }
+  int status = 0;
+  waitpid(child, &status, 0);
+  return status;
+}
+
+EXPORTED long send_input(Request /*request*/) { return send(blocking_pair[1], "e", 1, 0); }
+
+EXPORTED long wait_in_poll(Request request) {
+  pollfd entry{blocking_pair[0], POLLIN, 0};
+  return poll(&entry, 1, atoi(request.text)) < 0 ? -errno : entry.revents;
+}
+
+// Their SIGCHLD has its default action.
+EXPORTED long run_children(Request /*request*/) {
+  for (int round = 0; round < 100; ++round) {
+    pid_t children[4];
+    for (pid_t& child : children) {
+      if ((child = fork()) == 0) _exit(0);
+    }
+    for (const pid_t child : children) waitpid(child, nullptr, 0);
+  }
+  return 0;
+}
+
+EXPORTED long start_polling_ring(Request /*request*/) {
+  io_uring_params parameters{};
+  parameters.flags = IORING_SETUP_SQPOLL;
+  return syscall(SYS_io_uring_setup, 8, &parameters) < 0 ? -errno : 0;
 }
 
 // The text is the path of the program, which gets the same arguments.

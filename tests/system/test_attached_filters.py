@@ -32,6 +32,13 @@ def is_traced(host, process_id):
     return "TracerPid:\t0\n" not in host.run_shell(f"cat /proc/{process_id}/status").stdout
 
 
+def kill_observer(host, process_id):
+    script = f"""observer=$(awk '/TracerPid/ {{print $2}}' /proc/{process_id}/status)
+    kill -KILL $observer
+    while grep -qx "TracerPid:.$observer" /proc/{process_id}/status; do sleep 0.01; done"""
+    host.run_shell(script)
+
+
 def assert_check_ends_redis(host):
     process_id = wait_for_redis(host)
     hit_count = host.get_service_status()["execution_hit_count"]
@@ -62,8 +69,8 @@ def test_filter_follows_restarts_updates_and_the_observer(package_path, tmp_path
         host.wait_until_serving()
         assert wait_for_redis(host) == process_id
 
-        host.run_shell(f"kill -KILL $(awk '/TracerPid/ {{print $2}}' /proc/{process_id}/status)")
-        wait_until(lambda: host.get_main_pid(UNIT) not in (0, process_id))
+        kill_observer(host, process_id)
+        assert wait_for_redis(host) == process_id
         assert_check_ends_redis(host)
         assert len(host.read_events("service_crashed")) == 1
 

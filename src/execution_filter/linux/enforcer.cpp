@@ -70,6 +70,7 @@ class Enforcer final : public ExecutionFilterEnforcer {
   void set_filters(const ExecutionFilterSet& filters, const std::shared_ptr<BuildImages>& images,
                    const std::vector<int>& task_ids) override {
     if (!plans_.images && filters.filters.empty()) return;
+    images->forget_changed_modules();
     FilterPlans known_plans = plans_;
     bool has_other_code = false;
     for (const auto& [task_id, task] : tasks_) {
@@ -97,10 +98,10 @@ class Enforcer final : public ExecutionFilterEnforcer {
       signal_states_.observe_event(event);
     } else if (event.kind == TaskEventKind::Signal && !response.hit) {
       const Task& task = get_task(event.task_id);
-      suspend_seccomp(event.task_id, true);
-      signal_states_.restore_state(event, task.process_id,
-                                   task.space->patches.get_runtime_address());
-      suspend_seccomp(event.task_id, false);
+      run_unconfined(event.task_id, [&] {
+        signal_states_.restore_state(event, task.process_id,
+                                     task.space->patches.get_runtime_address());
+      });
     }
     // Any stop cancels an interrupt. A group-stop ends with an Interrupted event by itself.
     const auto task = tasks_.find(event.task_id);
@@ -112,6 +113,7 @@ class Enforcer final : public ExecutionFilterEnforcer {
   bool adopt_process(int task_id) override {
     const std::vector<MemoryMapping> mappings = read_memory_mappings(task_id);
     if (!plans_.images || mappings.empty()) return false;
+    follow_changed_files();
     AddressSpace& space = *get_task(task_id).space;
     space.is_outdated = space.is_adopted = true;
     update_time_ = get_current_time();
@@ -124,6 +126,15 @@ class Enforcer final : public ExecutionFilterEnforcer {
         space.versions.add_version(*version);
     }
     return true;
+  }
+
+  void share_memory(int task_id, int other_task_id) override {
+    if (plans_.images) get_task(task_id).space = get_task(other_task_id).space;
+  }
+
+  [[nodiscard]] bool allows_call(int task_id, const SystemCall& call,
+                                 std::uint64_t syscall_address) const override {
+    return confinement_.allows_call(task_id, call, syscall_address);
   }
 
   [[nodiscard]] bool has_patches(int task_id) const override {
@@ -178,6 +189,22 @@ class Enforcer final : public ExecutionFilterEnforcer {
   }
 
  private:
+  void run_unconfined(int task_id, const std::function<void()>& inject_calls) {
+    confinement_.has_unknown_filters = !suspend_seccomp(task_id, true);
+    inject_calls();
+    confinement_.has_unknown_filters = false;
+    suspend_seccomp(task_id, false);
+  }
+
+  // Plans again if a module has been overwritten in place. Replicas are replaced instead.
+  void follow_changed_files() {
+    if (options_.mode != EnforcementMode::Live || !plans_.images->forget_changed_modules()) return;
+    std::vector<int> task_ids;
+    task_ids.reserve(tasks_.size());
+    for (const auto& [task_id, task] : tasks_) task_ids.push_back(task_id);
+    set_filters(ExecutionFilterSet(filters_), std::shared_ptr(plans_.images), task_ids);
+  }
+
   EnforcerResponse dispatch_event(const TaskEvent& event) {
     if (!plans_.images) return {};
     if (event.is_termination()) {
@@ -187,8 +214,7 @@ class Enforcer final : public ExecutionFilterEnforcer {
     }
     Task& task = get_task(event.task_id);
     EnforcerResponse response;
-    if (event.kind == TaskEventKind::Interrupted && std::exchange(task.is_locking_memory, false))
-      repeat_memory_lock(event.task_id, task.space->patches.get_runtime_range(), confinement_);
+    if (event.kind == TaskEventKind::Interrupted) complete_memory_lock(event.task_id, task);
     if (event.kind == TaskEventKind::Interrupted && task.needs_update()) {
       update_process(event.task_id, task);
     } else if (event.is_task_creation()) {
@@ -205,6 +231,14 @@ class Enforcer final : public ExecutionFilterEnforcer {
     task.seen_update_count = task.space->update_count;
     task.is_group_stopped = event.kind == TaskEventKind::GroupStop;
     return response;
+  }
+
+  void complete_memory_lock(int task_id, Task& task) {
+    task.is_locking_memory = false;
+    const PatchedProcess& patches = task.space->patches;
+    if (patches.get_runtime_address() == 0 || !has_memory_lock_failed(task_id)) return;
+    run_unconfined(task_id,
+                   [&] { repeat_memory_lock(task_id, patches.get_runtime_range(), confinement_); });
   }
 
   Task& get_task(int task_id) {
@@ -293,12 +327,13 @@ class Enforcer final : public ExecutionFilterEnforcer {
       }
     };
     const FilterPlans& plans = get_plans(space);
-    suspend_seccomp(task_id, true);
-    space.patches.apply_plans(task_id, plans.functions, *plans.images, confinement_,
-                              handle_failure);
-    if (space.is_adopted && space.patches.has_active_patch())
-      signal_states_.read_actions(task_id, task.process_id, space.patches.get_runtime_address());
-    suspend_seccomp(task_id, false);
+    run_unconfined(task_id, [&] {
+      space.patches.apply_plans(task_id, plans.functions, *plans.images, confinement_,
+                                handle_failure);
+      if (options_.mode == EnforcementMode::Live) space.patches.save_undo_log(task_id);
+      if (space.is_adopted && space.patches.has_active_patch())
+        signal_states_.read_actions(task_id, task.process_id, space.patches.get_runtime_address());
+    });
     ++space.update_count;
     ++update_count_;
     space.is_outdated = task.is_loading_module = false;
@@ -312,10 +347,16 @@ class Enforcer final : public ExecutionFilterEnforcer {
   }
 
   // The task is about to run the file that /proc/TASK/link_name leads to.
-  void observe_module(int task_id, Task& task, std::string_view link_name) const {
+  void observe_module(int task_id, Task& task, std::string_view link_name) {
+    follow_changed_files();
     const std::string module =
         get_module_name({.path = plans_.images->add_alias(read_task_link(task_id, link_name))});
-    const auto has_module = [&](const auto& plan) { return plan->get_module() == module; };
+    // A renamed file or a copy is recognised by its content.
+    const std::string original =
+        plans_.functions.empty() || plans_.images->get_module_files().contains(module)
+            ? module
+            : plans_.images->identify_file(fmt::format("/proc/{}/{}", task_id, link_name));
+    const auto has_module = [&](const auto& plan) { return plan->get_module() == original; };
     task.is_loading_module |=
         (module == kLibcModule && task.space->patches.get_runtime_address() != 0) ||
         std::ranges::any_of(plans_.functions, has_module);
@@ -363,6 +404,7 @@ class Enforcer final : public ExecutionFilterEnforcer {
     if (!registers || (number == SIGABRT ? code != SI_TKILL : code <= 0) ||
         (number == SIGTRAP && code != SI_KERNEL))
       return {};
+    follow_changed_files();
     const auto continue_at = [&](std::uint64_t address) {
       registers->rip = address;
       write_registers(event.task_id, *registers);

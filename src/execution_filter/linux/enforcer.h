@@ -44,6 +44,8 @@ class ExecutionFilterEnforcer {
   // For a tracer that has not seen the process map its modules: reads them from /proc, and makes
   // the process outdated. The caller interrupts all of its tasks. Fails if the task has ended.
   virtual bool adopt_process(int task_id) = 0;
+  // For such a tracer: the task's process has the memory of other_task_id, as after vfork.
+  virtual void share_memory(int task_id, int other_task_id) = 0;
   // A task of an updated process can run without a tracer if none of these three is true.
   [[nodiscard]] virtual bool has_patches(int task_id) const = 0;
   [[nodiscard]] virtual bool checks_calls(int task_id) const = 0;
@@ -63,6 +65,10 @@ class ExecutionFilterEnforcer {
   [[nodiscard]] virtual bool is_in_proven_function(const BugId& bug_id, int task_id,
                                                    const Registers& registers) = 0;
 
+  // A CallPredicate, for the seccomp filters whose installation handle_event has seen.
+  [[nodiscard]] virtual bool allows_call(int task_id, const SystemCall& call,
+                                         std::uint64_t syscall_address) const = 0;
+
   // For EnforcementMode::Screening, between requests: no later write continues a skipped overflow.
   virtual void end_skipped_writes() = 0;
 
@@ -78,8 +84,11 @@ class ExecutionFilterEnforcer {
   // In EnforcementMode::Screening, a Transfer check in code without call frame information refuses
   // nothing. This then runs for each new pair of a return or an indirect branch and its target.
   std::function<void(const CodeAddress& branch, std::uint64_t target)> on_edge;
-  // Called before and after system calls may be injected, by a tracer that has the privilege.
-  std::function<void(int task_id, bool is_suspended)> suspend_seccomp = [](int, bool) {};
+  // Called before and after system calls may be injected, by a tracer that has the privilege. If it
+  // returns false, the task's seccomp filters still apply and are unknown, so nothing is injected.
+  std::function<bool(int task_id, bool is_suspended)> suspend_seccomp = [](int, bool) {
+    return true;
+  };
 };
 
 }  // namespace tocsin

@@ -76,7 +76,7 @@ bool plan_functions(ChecksByFunction& checks_by_function, PlanOptions options,
     }
     auto known = std::ranges::find(known_plans, checks, &FunctionPlan::checks);
     if (known == known_plans.end()) {
-      FunctionPlan plan{plans.images, plans.next_function_id++, checks};
+      FunctionPlan plan{plans.next_function_id++, checks};
       if (auto failure = plan_function(*plans.images->find_module(key.first), options, plan)) {
         plans.failures.emplace(failure->bug_id, std::move(failure->reason));
         return false;

@@ -50,6 +50,8 @@ std::shared_ptr<BuildImages> ModuleVersions::select_images(
     if (!has_both_files || (!has_checked_code(*images, version.module, filters) &&
                             has_checked_code(*candidate, version.module, filters))) {
       images = std::move(candidate);
+    } else {
+      images = images->add_version(version.module, version.file);
     }
   }
   return images;

@@ -24,8 +24,8 @@ class ModuleVersions {
  public:
   void add_version(const ModuleVersion& version);
   // Forgets the files that the process does not map. Returns the images of the code that it runs,
-  // which are `build` if it maps none of them. Of two mapped files with one name, the result has
-  // the build's, unless only the other has the code of a check.
+  // which are `build` if it maps none of them. Of two mapped files with one name, the build's
+  // keeps it, unless only the other has the code of a check. Otherwise the other gets an alias.
   [[nodiscard]] std::shared_ptr<BuildImages> select_images(
       int task_id, const std::shared_ptr<BuildImages>& build, const ExecutionFilterSet& filters);
   [[nodiscard]] bool is_empty() const { return versions_.empty(); }

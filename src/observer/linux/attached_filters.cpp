@@ -52,7 +52,7 @@ std::vector<HeldModule> list_held_modules(const ExecutionFilterSet& filters,
   }
   std::vector<HeldModule> modules;
   for (const auto& [name, needs_tracer] : needs_tracer_by_module) {
-    // The size finds a library that the service extracts under a new name at each start.
+    // The size finds a renamed file, and a library that gets a new name at each start.
     const bool has_file = build && build->get_module_files().contains(name);
     const int descriptor = has_file ? build->get_module_files().at(name)->get() : -1;
     modules.push_back({name, read_file_metadata(descriptor).size_bytes, needs_tracer});
@@ -118,7 +118,7 @@ void AttachedFilters::apply_change(const std::function<void(LiveFilters&)>& chan
     is_scan_needed_ |= !tracer_.update_processes(new_ids);
     known_ids.merge(new_ids);
   }
-  update_held_processes(holds_.list_held_processes());
+  update_held_processes(list_waiting_processes());
   if (!is_scan_needed_) next_audit_time_ = get_current_time() + kAuditInterval;
 }
 
@@ -152,6 +152,14 @@ void AttachedFilters::handle_event(const ProcessEvent& event) {
     update_held_processes({static_cast<int>(event.process_id)});
 }
 
+std::set<int> AttachedFilters::list_waiting_processes() const {
+  const std::set<int> traced_ids = tracer_.list_traced_processes();
+  std::set<int> process_ids = holds_.list_marked_processes();
+  std::erase_if(process_ids, [&](int process_id) { return traced_ids.contains(process_id); });
+  process_ids.merge(holds_.list_held_processes());
+  return process_ids;
+}
+
 void AttachedFilters::update_held_processes(std::set<int> process_ids) {
   if (process_ids.empty()) return;
   const std::vector<int> member_ids = list_cgroup_processes(cgroup_directory_);
@@ -159,9 +167,10 @@ void AttachedFilters::update_held_processes(std::set<int> process_ids) {
   std::erase_if(process_ids, [&](int process_id) {
     if (std::ranges::count(member_ids, process_id) != 0) return false;
     holds_.take_hold(process_id);
+    holds_.unmark_process(process_id);
     return true;
   });
-  tracer_.update_processes(process_ids);
+  is_scan_needed_ |= !tracer_.update_processes(process_ids);
 }
 
 Duration AttachedFilters::get_poll_timeout() const {
@@ -172,7 +181,7 @@ Duration AttachedFilters::get_poll_timeout() const {
 void AttachedFilters::process_events() {
   if (has_filters() && get_current_time() >= next_audit_time_) {
     next_audit_time_ = get_current_time() + kAuditInterval;
-    std::set<int> process_ids = holds_.list_held_processes();
+    std::set<int> process_ids = list_waiting_processes();
     if (std::exchange(is_scan_needed_, false) || !tracer_.get_untraceable_processes().empty()) {
       tracer_.clear_untraceable_processes();
       process_ids.merge(find_checked_processes(tracer_.list_traced_processes()));

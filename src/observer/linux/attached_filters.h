@@ -14,7 +14,7 @@ namespace tocsin {
 //
 // Invariant: once an update is reported, each process of the cgroup that maps a checked module is
 // traced and patched, or held by the kernel, or named in a failure. That stays true without this
-// process: its exit kills the patched processes, and their successors are held until the next
+// process: after its exit, the patched processes and their successors are held until the next
 // observer has filters. Without a filter nothing stops, traces or changes the service.
 class AttachedFilters {
  public:
@@ -37,7 +37,7 @@ class AttachedFilters {
   [[nodiscard]] Duration get_poll_timeout() const;
   void process_events();
 
-  // While this is true, the exit of the calling process kills processes of the service.
+  // While this is true, processes of the service depend on the calling process.
   [[nodiscard]] bool is_tracing() const { return tracer_.is_tracing(); }
 
  private:
@@ -45,6 +45,8 @@ class AttachedFilters {
   void apply_change(const std::function<void(LiveFilters&)>& change_filters);
   // Returns those that map a checked module, and are not in excluded_ids.
   [[nodiscard]] std::set<int> find_checked_processes(const std::set<int>& excluded_ids);
+  // Includes the processes that an earlier observer has traced.
+  [[nodiscard]] std::set<int> list_waiting_processes() const;
   void update_held_processes(std::set<int> process_ids);
   void report_progress();
 

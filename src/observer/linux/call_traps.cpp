@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "observer/linux/exec_breakpoints.h"
+#include "platform/files.h"
 #include "platform/linux/process/ptrace_injection.h"
 #include "platform/linux/process/watched_calls.h"
 #include "sandbox/pages.h"
@@ -193,7 +194,10 @@ Result<std::uint64_t> add_block(int task_id, const MemoryMapping& code,
 const std::vector<CallSite>& CallTraps::get_sites(int task_id, const MemoryMapping& code) {
   if (sites_by_mapping_.size() == kMaxCachedMappingCount) sites_by_mapping_.clear();
   const std::uint64_t size = code.end - code.start;
-  const std::array key = {code.device, code.inode, code.file_offset, size};
+  const auto change_time_ns = static_cast<std::uint64_t>(
+      read_file_metadata(fmt::format("/proc/{}/map_files/{:x}-{:x}", task_id, code.start, code.end))
+          .change_time_ns);
+  const std::array key = {code.device, code.inode, change_time_ns, code.file_offset, size};
   if (!sites_by_mapping_.contains(key)) {
     static const std::vector<CallSite> no_sites;
     const Bytes content = read_task_memory(task_id, code.start, size);

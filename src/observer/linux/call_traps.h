@@ -34,8 +34,8 @@ class CallTraps {
  private:
   [[nodiscard]] const std::vector<CallSite>& get_sites(int task_id, const MemoryMapping& code);
 
-  // By device, inode, offset and size.
-  std::map<std::array<std::uint64_t, 4>, std::vector<CallSite>> sites_by_mapping_;
+  // By device, inode, change time, offset and size.
+  std::map<std::array<std::uint64_t, 5>, std::vector<CallSite>> sites_by_mapping_;
 };
 
 }  // namespace tocsin

@@ -76,6 +76,7 @@ class Observer {
       if (auto request = agent_.exchange_messages((agent.revents & ~POLLOUT) != 0))
         handle_request(std::move(*request));
       if (listener.revents != 0 && agent.revents == 0) accept_agent();
+      filters_->get_exec_check().set_agent_connected(!agent_.is_lost());
       filters_->process_events();
       if (recorder.revents != 0) builds_.finish_recording();
       has_recorded_ |= recorder.revents != 0;

@@ -8,7 +8,10 @@
 #include <algorithm>
 #include <csignal>
 
+#include "execution_filter/linux/patching/patched_process.h"
+#include "execution_filter/linux/patching/undo_log.h"
 #include "observer/linux/exec_breakpoints.h"
+#include "observer/linux/stop_reports.h"
 #include "platform/clock.h"
 #include "platform/linux/process/priority_inheritance.h"
 #include "platform/linux/process/threads.h"
@@ -19,8 +22,8 @@ namespace {
 using namespace std::chrono_literals;
 
 // PTRACE_O_TRACESECCOMP would change what the service's own SECCOMP_RET_TRACE does.
-constexpr long kTraceOptions = PTRACE_O_EXITKILL | PTRACE_O_TRACESYSGOOD | PTRACE_O_TRACEFORK |
-                               PTRACE_O_TRACEVFORK | PTRACE_O_TRACECLONE | PTRACE_O_TRACEEXEC;
+constexpr long kTraceOptions = PTRACE_O_TRACESYSGOOD | PTRACE_O_TRACEFORK | PTRACE_O_TRACEVFORK |
+                               PTRACE_O_TRACECLONE | PTRACE_O_TRACEEXEC;
 // The other threads stay stopped this long for one in disk I/O or vfork, and for a runnable one.
 constexpr Duration kBlockedThreadTimeout = 20ms;
 constexpr Duration kRunnableThreadTimeout = 2s;
@@ -30,23 +33,23 @@ constexpr int kMaxEventBatchCount = 256;
 constexpr std::uint64_t kTracerSignalMask =
     1U << (SIGTRAP - 1) | 1U << (SIGILL - 1) | 1U << (SIGSEGV - 1) | 1U << (SIGSTOP - 1);
 
-// Such a child gets its patches with its parent, and is about to call execve or to exit.
-bool is_vfork_child(int process_id) {
-  return syscall(SYS_kcmp, process_id, read_status_number(process_id, "PPid"), KCMP_VM, 0, 0) == 0;
+// Every process of a container has the filters of its init process, and so has this one.
+bool has_own_seccomp_filter(int task_id) {
+  return read_status_number(task_id, "Seccomp") == SECCOMP_MODE_STRICT ||
+         read_status_number(task_id, "Seccomp_filters") > read_status_number(1, "Seccomp_filters");
 }
 
-// The SIGSTOP of a hold, or the SIGCONT that has ended one.
+bool allows_call(int task_id, const SystemCall& call, std::uint64_t syscall_address) {
+  const auto programs = read_seccomp_filters(task_id);
+  return programs ? is_call_allowed(*programs, call, syscall_address)
+                  : !has_own_seccomp_filter(task_id);
+}
+
+// A SIGSTOP of ModuleHolds or of end_hold.
 bool is_hold_signal(const TaskEvent& event) {
-  if (event.kind != TaskEventKind::Signal || (event.value != SIGSTOP && event.value != SIGCONT))
-    return false;
-  siginfo_t info{};
-  ptrace(PTRACE_GETSIGINFO, event.task_id, nullptr, &info);
-  if (event.value == SIGSTOP) return info.si_code == SI_KERNEL;
-  return info.si_code == SI_QUEUE && info.si_value.sival_int == getpid();
+  return event.kind == TaskEventKind::Signal && event.value == SIGSTOP &&
+         is_tracer_signal(event.task_id);
 }
-
-// The value identifies the sender also in another PID namespace.
-void continue_process(int process_id) { sigqueue(process_id, SIGCONT, {.sival_int = getpid()}); }
 
 bool is_exec_entry(const TaskEvent& event) {
   const auto registers =
@@ -63,9 +66,8 @@ TaskEvent translate_event(const TaskEvent& event, bool is_awaiting_exec) {
     return {event.task_id, TaskEventKind::Seccomp};
   if (!is_hold_signal(event)) return event;
   // ModuleHolds also stops a task after rt_sigaction, whose arguments are then still intact.
-  const bool is_sigaction =
-      event.value == SIGSTOP &&
-      read_registers(event.task_id).value_or(Registers{}).orig_rax == SYS_rt_sigaction;
+  const Registers registers = read_registers(event.task_id).value_or(Registers{});
+  const bool is_sigaction = registers.orig_rax == SYS_rt_sigaction;
   return {event.task_id, is_sigaction ? TaskEventKind::Seccomp : TaskEventKind::Interrupted};
 }
 
@@ -74,10 +76,38 @@ TaskEvent translate_event(const TaskEvent& event, bool is_awaiting_exec) {
 ServiceTracer::ServiceTracer(const ModuleHolds& holds, LiveFilters::EventSink report_event)
     : holds_(holds), filters_(task_ids_, std::move(report_event)) {
   // The service's own filter might kill it for an injected call.
-  filters_.get_enforcer().suspend_seccomp = [](int task_id, bool is_suspended) {
-    ptrace(PTRACE_SETOPTIONS, task_id, nullptr,
-           kTraceOptions | (is_suspended ? PTRACE_O_SUSPEND_SECCOMP : 0));
+  filters_.get_enforcer().suspend_seccomp = [this](int task_id, bool is_suspended) {
+    if (!tasks_.contains(task_id)) return true;
+    tasks_.at(task_id).is_unconfined = is_suspended;
+    return set_options(task_id, /*is_in_critical_section=*/true) ||
+           !has_own_seccomp_filter(task_id);
   };
+  filters_.on_resume = [this](int task_id) { set_options(task_id, false); };
+  timeouts_.allows_call = transfers_.allows_call = allows_call;
+}
+
+bool ServiceTracer::set_options(int task_id, bool is_in_critical_section) {
+  const auto entry = tasks_.find(task_id);
+  if (entry == tasks_.end()) return false;
+  Task& task = entry->second;
+  const bool needs_tracer = is_in_critical_section || task.is_unconfined || task.is_awaiting_exec ||
+                            transfers_.is_following(task_id) || filters_.has_runtime_hooks();
+  const auto try_options = [&](long options) {
+    if (options != task.options && ptrace(PTRACE_SETOPTIONS, task_id, nullptr, options) != 0)
+      return false;
+    task.options = options;
+    return true;
+  };
+  const long options = kTraceOptions | (needs_tracer ? PTRACE_O_EXITKILL : 0);
+  if (task.is_unconfined && try_options(options | PTRACE_O_SUSPEND_SECCOMP)) return true;
+  return try_options(options) && !task.is_unconfined;
+}
+
+// Once a trap has been received, the exit of this process would discard it, and skip the check.
+std::optional<TaskEvent> ServiceTracer::poll_event() {
+  return poll_prepared_event([this](const TaskEvent& event) {
+    if (event.value == SIGTRAP) set_options(event.task_id, /*is_in_critical_section=*/true);
+  });
 }
 
 bool ServiceTracer::update_processes(const std::set<int>& process_ids,
@@ -97,14 +127,11 @@ bool ServiceTracer::update_processes(const std::set<int>& process_ids,
     });
     have_all_stopped &= queue_first_events(std::move(task_ids));
   }
-  for (const int process_id : process_ids) {
-    // The SIGSTOP of a process that was traced all along never takes effect.
-    if (holds_.take_hold(process_id) &&
-        (seized_process_ids.contains(process_id) || untraceable_processes_.contains(process_id))) {
-      continue_process(process_id);
-    }
-  }
+  for (const int process_id : process_ids)
+    end_hold(process_id, seized_process_ids.contains(process_id));
   if (change_filters) change_filters(filters_);
+  std::ranges::for_each(seized_process_ids,
+                        std::bind_front(&ServiceTracer::find_shared_memory, this));
   std::set<int> adopted_process_ids;
   for (auto& [task_id, task] : tasks_) {
     if (!process_ids.contains(task.process_id)) continue;
@@ -123,10 +150,66 @@ bool ServiceTracer::update_processes(const std::set<int>& process_ids,
   return have_all_stopped;
 }
 
+int ServiceTracer::find_task(int process_id) const {
+  const auto entry = std::ranges::find_if(tasks_, [&](const auto& candidate) {
+    return candidate.second.process_id == process_id && !has_task_ended(candidate.first);
+  });
+  return entry == tasks_.end() ? 0 : entry->first;
+}
+
+// A vfork child runs its parent's patches, so it needs the tracer too.
+void ServiceTracer::find_shared_memory(int process_id) {
+  const int parent_task_id = find_task(read_status_number(process_id, "PPid"));
+  if (parent_task_id == 0 || !tasks_.contains(process_id) ||
+      syscall(SYS_kcmp, process_id, parent_task_id, KCMP_VM, 0, 0) != 0)
+    return;
+  filters_.get_enforcer().share_memory(process_id, parent_task_id);
+}
+
+// The hold remains until the process has been continued, so a successor can complete this.
+void ServiceTracer::end_hold(int process_id, bool is_seized) {
+  if (untraceable_processes_.contains(process_id)) {
+    holds_.unmark_process(process_id);
+    if (holds_.take_hold(process_id)) signal_process(process_id, SIGCONT);
+    return;
+  }
+  // The SIGSTOP of a process that was traced all along never takes effect.
+  if (const int task_id = is_seized ? find_task(process_id) : 0; task_id != 0) {
+    const bool is_orphan = !holds_.mark_process(process_id);
+    marked_ids_.insert(process_id);
+    has_checked_calls_ |= is_orphan;
+    has_had_traps_ |= is_orphan;
+    if (is_orphan || holds_.has_hold(process_id)) {
+      // The second signal discards the first, which the service might block and then wait for.
+      send_tracer_signal(process_id, task_id, SIGCONT);
+      send_tracer_signal(process_id, task_id, SIGSTOP);
+      continued_ids_.insert(process_id);
+    }
+  }
+  // An untraced thread, which a later update seizes, may have stopped the process.
+  const auto is_traced = [](int task_id) {
+    return is_unreaped_task(task_id) || has_task_ended(task_id) || is_kernel_worker(task_id);
+  };
+  if (holds_.has_hold(process_id) && std::ranges::all_of(list_threads(process_id), is_traced))
+    holds_.take_hold(process_id);
+}
+
+bool ServiceTracer::is_stopped_by_hold(int process_id) const {
+  if (holds_.has_hold(process_id)) return true;
+  if (find_task(process_id) != 0) return continued_ids_.contains(process_id);
+  return std::tolower(read_task_state(find_live_thread(process_id))) != 't';
+}
+
 std::set<int> ServiceTracer::seize_threads(int process_id) {
+  // An untraced thread's execve replaces the main thread without an event.
+  const bool has_main_thread = tasks_.contains(process_id);
+  if (has_main_thread && !is_unreaped_task(process_id) && !has_task_ended(process_id))
+    remove_task(process_id);
   std::set<int> task_ids = list_threads(process_id);
-  std::erase_if(task_ids, [&](int task_id) { return tasks_.contains(task_id); });
-  if (task_ids.empty() || is_vfork_child(process_id)) return {};
+  std::erase_if(task_ids,
+                [&](int task_id) { return tasks_.contains(task_id) || is_kernel_worker(task_id); });
+  if (task_ids.empty()) return {};
+  const bool is_new_process = find_task(process_id) == 0;
   // A thread without this tracer would not survive the checks' traps, so it is all or none.
   for (const int task_id : task_ids) {
     const int tracer_id = read_status_number(task_id, "TracerPid");
@@ -138,7 +221,7 @@ std::set<int> ServiceTracer::seize_threads(int process_id) {
   std::erase_if(task_ids, [&](int task_id) {
     if (ptrace(PTRACE_SEIZE, task_id, nullptr, kTraceOptions) == 0) {
       interrupt_task(task_id);
-      add_task(task_id, {process_id});
+      add_task(task_id, {.process_id = process_id, .options = kTraceOptions});
       return false;
     }
     const Error error = make_system_error("cannot trace pid={}", process_id).value();
@@ -147,6 +230,8 @@ std::set<int> ServiceTracer::seize_threads(int process_id) {
       untraceable_processes_[process_id] = error.message;
     return true;
   });
+  if (is_new_process && !task_ids.empty()) unexamined_ids_.insert(process_id);
+  filters_.get_exec_check().get_helpers().adopt_tasks(process_id, task_ids);
   return task_ids;
 }
 
@@ -157,7 +242,7 @@ bool ServiceTracer::queue_first_events(std::set<int> task_ids) {
   for (const int task_id : task_ids) priorities.try_emplace(task_id, task_id);
   while (!task_ids.empty()) {
     std::ignore = child_signals_.take_signal();
-    while (const auto event = poll_task_event(0)) {
+    while (const auto event = poll_event()) {
       queued_events_.push_back(*event);
       task_ids.erase(event->task_id);
       if (auto entry = priorities.extract(event->task_id); entry && event->is_termination())
@@ -189,7 +274,7 @@ void ServiceTracer::process_events() {
       std::optional<TaskEvent> event = filters_.take_deferred_event();
       if (event && !tasks_.contains(event->task_id))  // Its parent was killed.
         add_task(event->task_id, {read_status_number(event->task_id, "Tgid")});
-      if (!event) event = poll_task_event(0);
+      if (!event) event = poll_event();
       if (!event) break;
       queued_events_.push_back(*event);
     }
@@ -230,6 +315,13 @@ void ServiceTracer::remove_task(int task_id) {
   task_ids_.erase(task_id);
   has_breakpoints_by_process_.erase(task_id);
   outdated_trap_ids_.erase(task_id);
+  unexamined_ids_.erase(task_id);
+  continued_ids_.erase(task_id);
+  unmark_process(task_id);
+}
+
+void ServiceTracer::unmark_process(int process_id) {
+  if (marked_ids_.erase(process_id) != 0) holds_.unmark_process(process_id);
 }
 
 void ServiceTracer::handle_event(TaskEvent event) {
@@ -240,14 +332,21 @@ void ServiceTracer::handle_event(TaskEvent event) {
   Task& task = tasks_.at(task_id);
 
   event = translate_event(event, task.is_awaiting_exec);
-  if (event.kind == TaskEventKind::Interrupted && holds_.take_hold(task.process_id))
-    update_processes({task.process_id});
+  if (event.kind == TaskEventKind::Interrupted) {
+    discard_stop_report(task_id, std::bind_front(&ServiceTracer::is_stopped_by_hold, this));
+    if (holds_.has_hold(task.process_id)) update_processes({task.process_id});
+    if (!tasks_.contains(task_id)) return;
+  } else if (event.kind == TaskEventKind::Signal && event.value == SIGSTOP) {
+    continued_ids_.erase(task.process_id);
+  }
   timeouts_.observe_event(event);
   transfers_.observe_event(event);
+  if (transfers_.is_following(task_id)) set_options(task_id, /*is_in_critical_section=*/true);
   if (event.is_task_creation()) add_child(event, task);
   if (event.kind == TaskEventKind::Exec) {
     if (event.value != task_id) remove_task(event.value);
     task = {task_id};
+    unexamined_ids_.erase(task_id);
     has_breakpoints_by_process_[task_id] = false;
     outdated_trap_ids_.insert(task_id);
   }
@@ -266,6 +365,7 @@ void ServiceTracer::handle_event(TaskEvent event) {
   const bool should_stop = task.is_awaiting_exec || timeouts_.is_following(task_id) ||
                            transfers_.is_following(task_id) ||
                            filters_.needs_system_call_stops(task_id);
+  set_options(task_id, /*is_in_critical_section=*/false);
   resume_transparently(event, should_stop ? ResumeMode::StopAtSyscall : ResumeMode::Continue);
 }
 
@@ -274,6 +374,8 @@ void ServiceTracer::add_child(const TaskEvent& event, const Task& parent) {
   if (tasks_.contains(child_id) || !is_unreaped_task(child_id)) return;
   const bool is_thread = is_thread_of_process(child_id, parent.process_id);
   if (!is_thread && parent.state != TaskState::Current) outdated_trap_ids_.insert(child_id);
+  if (!is_thread && marked_ids_.insert(child_id).second) holds_.mark_process(child_id);
+  if (!is_thread && unexamined_ids_.contains(parent.process_id)) unexamined_ids_.insert(child_id);
   add_task(child_id, {is_thread ? parent.process_id : child_id, parent.state,
                       event.kind == TaskEventKind::NewVforkTask &&
                           filters_.get_enforcer().checks_calls(event.task_id) &&
@@ -287,9 +389,10 @@ void ServiceTracer::update_call_traps(int task_id, int process_id) {
   has_had_traps_ |= !calls.empty();
   if (!has_had_traps_) return;
   if (outdated_trap_ids_.erase(process_id) > 0) {
-    filters_.get_enforcer().suspend_seccomp(task_id, true);
-    if (const Result<> result = call_traps_.update_process(task_id, calls);
-        !result && read_registers(task_id))
+    const bool can_inject = filters_.get_enforcer().suspend_seccomp(task_id, true);
+    const Result<> result = can_inject || calls.empty() ? call_traps_.update_process(task_id, calls)
+                                                        : make_error("{}", kInjectionRefusal);
+    if (!result && read_registers(task_id))
       untraceable_processes_[process_id] = result.error().message;
     filters_.get_enforcer().suspend_seccomp(task_id, false);
   }
@@ -298,14 +401,16 @@ void ServiceTracer::update_call_traps(int task_id, int process_id) {
 
 bool ServiceTracer::update_task(const TaskEvent& event, Task& task) {
   const int task_id = event.task_id;
+  if (unexamined_ids_.erase(task.process_id) != 0 && !filters_.get_enforcer().has_patches(task_id))
+    remove_orphaned_patches(task_id);
   update_call_traps(task_id, task.process_id);
   if (filters_.handle_event(event)) {
     interrupt_task(task_id);
     return true;
   }
   const ExecutionFilterEnforcer& enforcer = filters_.get_enforcer();
-  const bool checks_calls =
-      enforcer.checks_calls(task_id) && !filters_.get_exec_check().is_helper_task(task_id);
+  const bool checks_calls = enforcer.checks_calls(task_id) &&
+                            !filters_.get_exec_check().get_helpers().contains_task(task_id);
   has_checked_calls_ |= checks_calls;
   const auto [entry, is_new] = has_breakpoints_by_process_.emplace(task.process_id, checks_calls);
   if (std::exchange(entry->second, checks_calls) != checks_calls || (is_new && has_checked_calls_))
@@ -326,6 +431,9 @@ bool ServiceTracer::try_detach_task(int task_id) {
     if (!detach_retry_time_) detach_retry_time_ = get_current_time() + kDetachRetryDelay;
     return false;
   }
+  const int process_id = tasks_.at(task_id).process_id;
+  unmark_process(process_id);
+  filters_.get_exec_check().get_helpers().remember_process(task_id, process_id);
   // It fails for a task that has been killed, whose termination is then still to be received.
   if (ptrace(PTRACE_DETACH, task_id, nullptr, nullptr) == 0) remove_task(task_id);
   return true;

@@ -16,8 +16,11 @@
 namespace tocsin {
 
 // Traces processes that Tocsin did not start, and their descendants, for as long as they have
-// checks. It detaches from a process that has none, such as a child after its execve. The kernel
-// kills the traced processes when the caller exits, because their checks need a tracer.
+// checks. It detaches from a process that has none, such as a child after its execve.
+//
+// Checks need a tracer, so each traced process is marked in ModuleHolds. After the caller's exit
+// the kernel holds it at its next system call, and a successor replaces its checks. Only a process
+// with a task in a critical section, which no successor could complete, is killed by that exit.
 //
 // A stop is invisible to the service: an interrupted call restarts, and a partial transfer is
 // completed. It reaps every child of the calling process, which must have one thread.
@@ -59,10 +62,23 @@ class ServiceTracer {
     int process_id = 0;
     TaskState state = TaskState::Outdated;
     bool is_awaiting_exec = false;  // It stops at each system call until its execve.
+    bool is_unconfined = false;     // Its seccomp filters are to be suspended.
+    long options = 0;               // 0 if they are unknown.
   };
 
   void add_task(int task_id, const Task& task);
   void remove_task(int task_id);
+  // Returns a live task of the process, or 0.
+  [[nodiscard]] int find_task(int process_id) const;
+  // For a stopped task. Returns false unless its seccomp filters are suspended as requested.
+  bool set_options(int task_id, bool is_in_critical_section);
+  [[nodiscard]] std::optional<TaskEvent> poll_event();
+  void find_shared_memory(int process_id);
+  // is_seized: the process had an untraced thread until this update.
+  void end_hold(int process_id, bool is_seized);
+  // False if someone else has stopped the process.
+  [[nodiscard]] bool is_stopped_by_hold(int process_id) const;
+  void unmark_process(int process_id);
   // Returns the threads that were not traced before.
   [[nodiscard]] std::set<int> seize_threads(int process_id);
   [[nodiscard]] bool queue_first_events(std::set<int> task_ids);
@@ -83,6 +99,9 @@ class ServiceTracer {
   PartialIoResumer transfers_;
   std::deque<TaskEvent> queued_events_;
   std::map<int, std::string> untraceable_processes_;
+  std::set<int> marked_ids_;
+  std::set<int> unexamined_ids_;  // Processes that may have the patches of an earlier tracer.
+  std::set<int> continued_ids_;   // Processes whose latest stop was a hold.
   // Without an entry, a process may have inherited exec breakpoints if has_checked_calls_.
   std::map<int, bool> has_breakpoints_by_process_;
   bool has_checked_calls_ = false;

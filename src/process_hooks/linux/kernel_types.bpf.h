@@ -34,6 +34,7 @@ struct inode {
 struct file {
   struct path f_path;
   struct inode* f_inode;
+  unsigned int f_flags;
 };
 struct fdtable {
   struct file** fd;
@@ -48,7 +49,16 @@ struct mm_struct {
 typedef struct {
   unsigned long sig[1];
 } sigset_t;
+struct sigpending {
+  sigset_t signal;
+};
+struct signal_struct {
+  int nr_threads;
+};
 struct task_struct {
+  struct signal_struct* signal;
+  struct sigpending pending;
+  __u64 start_boottime;
   struct mm_struct* mm;
   struct task_struct* group_leader;
   struct pid* thread_pid;

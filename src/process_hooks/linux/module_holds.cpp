@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "platform/linux/process/process_control.h"
+#include "platform/linux/process/procfs.h"
 #include "process_hooks/linux/module_holds_abi.h"
 #include "process_hooks/module_holds.skel.h"
 
@@ -87,8 +88,15 @@ void ModuleHolds::remove_service(const Path& pin_directory, std::uint32_t servic
   if (!holds) return;
   std::ignore = holds->set_modules({});
   for (const int process_id : holds->list_held_processes()) {
-    if (holds->take_hold(process_id) && process_id > 0) signal_process(process_id, SIGCONT);
+    const bool is_same_process = holds->read_start_time(process_id) == read_start_ticks(process_id);
+    if (holds->take_hold(process_id) && is_same_process) signal_process(process_id, SIGCONT);
   }
+  for (const int process_id : holds->list_marked_processes()) holds->unmark_process(process_id);
+}
+
+bool ModuleHolds::has_processes(const Path& pin_directory, std::uint32_t service_id) {
+  const Result<ModuleHolds> holds = open(pin_directory, service_id);
+  return holds && !(holds->list_held_processes().empty() && holds->list_marked_processes().empty());
 }
 
 Result<ModuleHolds> ModuleHolds::open(const Path& pin_directory, std::uint32_t service_id) {
@@ -128,20 +136,40 @@ Result<> ModuleHolds::set_modules(const std::vector<HeldModule>& modules) const 
   return is_attached(pin_directory_) ? Result<>() : attach_program(pin_directory_);
 }
 
-std::set<int> ModuleHolds::list_held_processes() const {
+std::set<int> ModuleHolds::list_processes(std::uint32_t flag) const {
   std::set<int> process_ids;
   HeldProcess key{};
   for (const HeldProcess* previous = nullptr;
        bpf_map_get_next_key(held_processes_.get(), previous, &key) == 0; previous = &key) {
-    if (key.service_id == service_id_) process_ids.insert(static_cast<int>(key.process_id));
+    if (key.service_id == service_id_ && (key.process_id & kTracedProcessFlag) == flag)
+      process_ids.insert(static_cast<int>(key.process_id & ~flag));
   }
   return process_ids;
 }
 
-bool ModuleHolds::has_hold(int process_id) const {
+std::set<int> ModuleHolds::list_held_processes() const { return list_processes(0); }
+
+std::set<int> ModuleHolds::list_marked_processes() const {
+  return list_processes(kTracedProcessFlag);
+}
+
+std::optional<std::uint64_t> ModuleHolds::read_start_time(int process_id) const {
   const HeldProcess key{service_id_, static_cast<std::uint32_t>(process_id)};
   std::uint64_t start_time = 0;
-  return bpf_map_lookup_elem(held_processes_.get(), &key, &start_time) == 0;
+  if (bpf_map_lookup_elem(held_processes_.get(), &key, &start_time) != 0) return std::nullopt;
+  return start_time;
+}
+
+bool ModuleHolds::has_hold(int process_id) const { return read_start_time(process_id).has_value(); }
+
+bool ModuleHolds::mark_process(int process_id) const {
+  const HeldProcess key{service_id_, static_cast<std::uint32_t>(process_id | kTracedProcessFlag)};
+  const std::uint64_t value = 0;
+  return bpf_map_update_elem(held_processes_.get(), &key, &value, BPF_NOEXIST) != -EEXIST;
+}
+
+void ModuleHolds::unmark_process(int process_id) const {
+  take_hold(process_id | kTracedProcessFlag);
 }
 
 bool ModuleHolds::take_hold(int process_id) const {

@@ -4,11 +4,11 @@
 #include <linux/types.h>
 
 // NOLINTBEGIN(modernize-avoid-c-arrays, performance-enum-size)
-enum { kMaxHeldModuleCount = 128, kModuleNameBytes = 64 };
+enum { kMaxHeldModuleCount = 128, kModuleNameBytes = 64, kTracedProcessFlag = 1 << 30 };
 
 struct HeldModuleEntry {
   __u64 name_hash;
-  __u64 size_bytes;  // If not 0, a library of this size matches under any name.
+  __u64 size_bytes;  // If not 0, a file of this size matches under any name.
   __u64 needs_tracer;
 };
 
@@ -19,7 +19,8 @@ struct HeldModuleTable {
   struct HeldModuleEntry entries[kMaxHeldModuleCount];
 };
 
-// The key of held_processes, whose value is the process's start time.
+// The key of held_processes. The value of a hold is the process's start time in clock ticks, as in
+// proc_pid_stat(5). A key whose process_id has kTracedProcessFlag is a mark instead.
 struct HeldProcess {
   __u32 service_id;
   __u32 process_id;

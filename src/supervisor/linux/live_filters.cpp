@@ -27,6 +27,14 @@ void LiveFilters::set_build(const ReplicaSpec& build) {
   if (!has_had_filters_) warm_up_planning(build_, build.program);
 }
 
+bool LiveFilters::has_runtime_hooks() const {
+  return std::ranges::any_of(update_.filters.filters, [](const auto& entry) {
+    const auto& effect = entry.second.effect;
+    return effect && effect->type != ViolationType::FileWrite &&
+           effect->type != ViolationType::LibraryLoad;
+  });
+}
+
 void LiveFilters::apply_filters() {
   if (build_) {
     has_had_filters_ |= !update_.filters.filters.empty();
@@ -77,12 +85,16 @@ bool LiveFilters::handle_event(const TaskEvent& event) {
   const ExecCheck::Outcome outcome = exec_check_.handle_event(event);
   const ResumeMode mode =
       needs_system_call_stops(event.task_id) ? ResumeMode::StopAtSyscall : ResumeMode::Continue;
-  if (outcome == ExecCheck::Outcome::Consumed) resume_task(event.task_id, mode);
+  const auto resume = [&] {
+    on_resume(event.task_id);
+    resume_task(event.task_id, mode);
+  };
+  if (outcome == ExecCheck::Outcome::Consumed) resume();
   if (outcome != ExecCheck::Outcome::Unaffected) return true;
   const auto [is_consumed, hit] = enforcer_->handle_event(event);
   if (hit && hit->action == HitAction::EndedProcess) ended_process_ids_.insert(hit->process_id);
   if (hit) report_event_(*hit);
-  if (is_consumed) resume_task(event.task_id, mode);
+  if (is_consumed) resume();
   return is_consumed;
 }
 

@@ -22,6 +22,14 @@ class LiveFilters {
   void set_fatal_hit_handler(std::function<void(int task_id)> handler) {
     enforcer_->on_fatal_hit = std::move(handler);
   }
+  // Runs before handle_event resumes a task.
+  std::function<void(int task_id)> on_resume = [](int) {};
+  // For a tracer that has seen the service install its seccomp filters.
+  [[nodiscard]] CallPredicate get_call_predicate() const {
+    return std::bind_front(&ExecutionFilterEnforcer::allows_call, enforcer_.get());
+  }
+  // Whether a filter has hooks in a language runtime, which allow everything without a tracer.
+  [[nodiscard]] bool has_runtime_hooks() const;
   [[nodiscard]] ExecutionFilterEnforcer& get_enforcer() { return *enforcer_; }
   void set_filters(const FilterUpdate& update);
   [[nodiscard]] ExecCheck& get_exec_check() { return exec_check_; }

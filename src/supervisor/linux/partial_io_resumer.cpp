@@ -163,11 +163,28 @@ void PartialIoResumer::begin_transfer(const TaskEvent& event) {
   }
   const FileDescriptor stream = duplicate_stream(event.task_id, *transfer);
   if (!is_blocking_stream(stream.get()) || has_failed(stream.get(), transfer->is_receive)) return;
+  if (!select_allowed_call(event.task_id, *transfer, stream.get())) return;
   if (const auto timeout =
           get_socket_timeout(stream.get(), transfer->is_receive ? SO_RCVTIMEO : SO_SNDTIMEO)) {
     transfer->deadline = get_current_time() + *timeout;
   }
   write_call(event.task_id, transfers_[event.task_id] = std::move(*transfer), *registers);
+}
+
+bool PartialIoResumer::select_allowed_call(int task_id, Transfer& transfer, int stream) const {
+  SystemCall& call = transfer.call;
+  const auto is_allowed = [&] {
+    return allows_call(task_id, call, transfer.registers.rip - kSyscallInstruction.size());
+  };
+  if (call.number == transfer.registers.orig_rax || is_allowed()) return true;
+  if (transfer.is_receive) {
+    call.number = SYS_read;  // It is repeated until the buffers are full.
+  } else if (call.number == SYS_sendto) {
+    call.number = SYS_write;  // has_failed precedes each call, in place of MSG_NOSIGNAL.
+  } else if (S_ISSOCK(read_file_metadata(stream).mode)) {
+    call.number = SYS_sendto;
+  }
+  return is_allowed();
 }
 
 void PartialIoResumer::observe_syscall_stop(int task_id, Transfer& transfer) {

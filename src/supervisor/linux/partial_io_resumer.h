@@ -17,6 +17,8 @@ namespace tocsin {
 // ignores, end it early too. This class has the task transfer the rest, and gives it the total.
 class PartialIoResumer {
  public:
+  CallPredicate allows_call = [](int, const SystemCall&, std::uint64_t) { return true; };
+
   // Call for every event of the service, before anything else uses the task's registers.
   void observe_event(const TaskEvent& event);
   // True while the task must stop at each syscall.
@@ -34,6 +36,8 @@ class PartialIoResumer {
 
  private:
   void begin_transfer(const TaskEvent& event);
+  // Returns false if the task's seccomp filter forbids each call that can transfer the rest.
+  [[nodiscard]] bool select_allowed_call(int task_id, Transfer& transfer, int stream) const;
   void observe_syscall_stop(int task_id, Transfer& transfer);
   void finish_transfer(int task_id);
 

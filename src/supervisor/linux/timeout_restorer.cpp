@@ -1,5 +1,6 @@
 #include "supervisor/linux/timeout_restorer.h"
 
+#include <linux/futex.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 
@@ -44,9 +45,17 @@ CallTimeout read_call_timeout(int task_id, const Registers& registers) {
     case SYS_connect:
       return {read_socket_timeout(task_id, registers, SO_SNDTIMEO), -EINPROGRESS};
     default:
-      return {read_syscall_timeout(task_id, {number, get_syscall_arguments(registers)}),
-              number == SYS_rt_sigtimedwait || number == SYS_semtimedop ? -EAGAIN : 0};
+      break;
   }
+  // These restart with an absolute time, or with the remaining time that the kernel has stored.
+  if ((number == SYS_futex && (registers.rsi & FUTEX_CMD_MASK) != FUTEX_WAIT) ||
+      (number == SYS_nanosleep && registers.rdi == registers.rsi) ||
+      (number == SYS_clock_nanosleep && registers.rdx == registers.r10)) {
+    return {};
+  }
+  const auto duration = read_syscall_timeout(task_id, {number, get_syscall_arguments(registers)});
+  if (number == SYS_futex) return {duration, -ETIMEDOUT};
+  return {duration, number == SYS_rt_sigtimedwait || number == SYS_semtimedop ? -EAGAIN : 0};
 }
 
 bool has_failed_with_eintr(const Registers& registers) {
@@ -75,7 +84,23 @@ void TimeoutRestorer::observe_event(const TaskEvent& event) {
     observe_signal(event);
   } else if (event.kind == TaskEventKind::Syscall && is_following(event.task_id)) {
     observe_syscall_stop(event.task_id);
+  } else if (event.kind == TaskEventKind::Syscall) {
+    auto registers = read_registers(event.task_id);
+    if (!registers || !prevent_restart_syscall(event.task_id, *registers)) return;
+    observe_interruption(event.task_id, *registers);
+    restart_interrupted_syscall(event.task_id);
   }
+}
+
+bool TimeoutRestorer::prevent_restart_syscall(int task_id, Registers& registers) const {
+  if (!needs_restart_syscall(registers) ||
+      allows_call(task_id, {SYS_restart_syscall, get_syscall_arguments(registers)},
+                  registers.rip - kSyscallInstruction.size())) {
+    return false;
+  }
+  registers.rax = static_cast<std::uint64_t>(-EINTR);
+  write_registers(task_id, registers);
+  return true;
 }
 
 void TimeoutRestorer::follow_task(int task_id) {
@@ -84,7 +109,8 @@ void TimeoutRestorer::follow_task(int task_id) {
 }
 
 void TimeoutRestorer::observe_signal(const TaskEvent& event) {
-  const auto registers = read_registers(event.task_id);
+  auto registers = read_registers(event.task_id);
+  if (registers) std::ignore = prevent_restart_syscall(event.task_id, *registers);
   if (!registers || (!has_failed_with_eintr(*registers) && !is_following(event.task_id))) return;
   if (event.kind == TaskEventKind::Signal && has_signal_handler(event.task_id, event.value)) {
     tasks_.erase(event.task_id);  // The call fails, as it does without a tracer.
@@ -116,7 +142,7 @@ void TimeoutRestorer::observe_syscall_stop(int task_id) {
     task.is_expired = false;  // This stop has consumed any interrupt.
     return;
   }
-  if (has_failed_with_eintr(*registers)) {
+  if (prevent_restart_syscall(task_id, *registers) || has_failed_with_eintr(*registers)) {
     if (!task.is_expired) {
       observe_interruption(task_id, *registers);
       return restart_interrupted_syscall(task_id);

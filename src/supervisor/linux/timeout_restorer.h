@@ -22,8 +22,12 @@ namespace tocsin {
 // It sees a call begin if the task has just forked or ignored a signal, within a budget of syscall
 // stops. Any other call counts as begun when SleepSampler first found it, or else at its first
 // interruption, so it ends late by one sampling interval at most.
+//
+// Where the task's seccomp filter forbids restart_syscall, a wait is treated like epoll_wait too.
 class TimeoutRestorer {
  public:
+  CallPredicate allows_call = [](int, const SystemCall&, std::uint64_t) { return true; };
+
   // Call for every event of the service, before the task is resumed.
   void observe_event(const TaskEvent& event);
   // Interrupts the calls whose deadline has passed. Their next event completes them.
@@ -43,6 +47,8 @@ class TimeoutRestorer {
   };
 
   void follow_task(int task_id);
+  // Returns true if the task's call now fails with EINTR instead.
+  [[nodiscard]] bool prevent_restart_syscall(int task_id, Registers& registers) const;
   void observe_interruption(int task_id, const Registers& registers);
   void observe_signal(const TaskEvent& event);
   void observe_syscall_stop(int task_id);

@@ -288,6 +288,9 @@ std::vector<std::string> BuildImages::list_aliases(const std::string& module) co
   for (const auto& [path, alias] : aliases_) {
     if (get_module_name({.path = path}) == module) aliases.push_back(alias);
   }
+  for (const auto& [alias, version] : versions_) {
+    if (version.module == module) aliases.push_back(alias);
+  }
   return aliases;
 }
 
@@ -295,7 +298,7 @@ std::string BuildImages::remove_alias(const std::string& module) const {
   for (const auto& [path, alias] : aliases_) {
     if (alias == module) return get_module_name({.path = path});
   }
-  return module;
+  return versions_.contains(module) ? versions_.at(module).module : module;
 }
 
 std::string BuildImages::add_alias(std::string path) const {
@@ -315,11 +318,41 @@ std::shared_ptr<BuildImages> BuildImages::replace_module(
   return copy;
 }
 
+std::shared_ptr<BuildImages> BuildImages::add_version(
+    const std::string& module, std::shared_ptr<const FileDescriptor> file) const {
+  auto copy = std::make_shared<BuildImages>(*this);
+  const Version version{remove_alias(module), read_file_metadata(file->get()).inode};
+  const std::string alias = fmt::format("{}#inode{}", version.module, version.inode);
+  copy->versions_[alias] = version;
+  copy->descriptors_[alias] = std::move(file);
+  return copy;
+}
+
+const FileMetadata& BuildImages::get_metadata(const std::string& module) {
+  const auto [entry, is_new] = metadata_.try_emplace(module);
+  if (is_new) entry->second = read_file_metadata(descriptors_.at(module)->get());
+  return entry->second;
+}
+
+bool BuildImages::forget_changed_modules() {
+  bool has_changed = false;
+  for (auto& [module, metadata] : metadata_) {
+    if (!images_.contains(module) && !headers_.contains(module)) continue;
+    const FileMetadata current = read_file_metadata(descriptors_.at(module)->get());
+    if (std::exchange(metadata, current) == current) continue;
+    has_changed = true;
+    headers_.erase(module);
+    if (auto image = images_.extract(module)) outdated_images_.push_back(std::move(image.mapped()));
+  }
+  return has_changed;
+}
+
 const ModuleImage* BuildImages::find_module(const std::string& module) {
   const auto descriptor = descriptors_.find(module);
   if (descriptor == descriptors_.end()) return nullptr;
   const auto [entry, is_new] = images_.try_emplace(module);
   if (is_new) {
+    get_metadata(module);
     if (auto file = ElfFile::open(fmt::format("/proc/self/fd/{}", descriptor->second->get()))) {
       entry->second = std::make_shared<const ModuleImage>(std::move(*file));
     }
@@ -331,6 +364,11 @@ ModuleMap BuildImages::read_modules(int task_id) {
   std::vector<MemoryMapping> mappings = read_memory_mappings(task_id);
   for (MemoryMapping& mapping : mappings) {
     mapping.path = add_alias(std::move(mapping.path));
+    for (const auto& [alias, version] : versions_) {
+      if (mapping.inode == version.inode &&
+          remove_alias(get_module_name(mapping)) == version.module)
+        mapping.path = Path(mapping.path).replace_filename(alias);
+    }
     for (const auto& [module, inode] : replacement_inodes_) {
       if (mapping.inode != inode && get_module_name(mapping) == module) mapping.path += " (other)";
     }
@@ -350,8 +388,7 @@ ModuleMap BuildImages::read_modules(int task_id) {
 
 std::string BuildImages::find_renamed_module(const MemoryMapping& code) {
   for (const auto& [module, descriptor] : descriptors_) {
-    FileMetadata& file = metadata_[module];
-    if (file.inode == 0) file = read_file_metadata(descriptor->get());
+    const FileMetadata& file = get_metadata(module);
     // On btrfs and overlayfs, a mapping has another device number than its file.
     if (file.inode == code.inode &&
         (file.device == code.device || file.is_same_file(read_file_metadata(code.path))))
@@ -366,13 +403,23 @@ std::string BuildImages::find_copied_module(int task_id, const MemoryMapping& co
   const Bytes header = read_task_memory(task_id, first->start, kHeaderBytes);
   if (!header.starts_with(ELFMAG)) return {};
   for (const auto& [module, descriptor] : descriptors_) {
-    if (read_header(module) == header && std::ranges::count(mappings, module, get_module_name) == 0)
-      return module;
+    if (read_header(module) == header) return module;
+  }
+  return {};
+}
+
+std::string BuildImages::identify_file(const Path& path) {
+  const auto file = open_regular_file(path);
+  const Bytes header = file ? read_open_file(file->get(), 0, kHeaderBytes).value_or("") : "";
+  if (!header.starts_with(ELFMAG)) return {};
+  for (const auto& [module, descriptor] : descriptors_) {
+    if (read_header(module) == header) return module;
   }
   return {};
 }
 
 ByteView BuildImages::read_header(const std::string& module) {
+  get_metadata(module);
   Bytes& header = headers_[module];
   if (header.empty())
     header = read_open_file(descriptors_.at(module)->get(), 0, kHeaderBytes).value_or("");

@@ -75,6 +75,12 @@ class BuildImages {
   // Returns a copy in which `module` is `file`. It shares the other open modules.
   [[nodiscard]] std::shared_ptr<BuildImages> replace_module(
       const std::string& module, std::shared_ptr<const FileDescriptor> file) const;
+  // Returns a copy that has `file` under a new alias of `module`.
+  [[nodiscard]] std::shared_ptr<BuildImages> add_version(
+      const std::string& module, std::shared_ptr<const FileDescriptor> file) const;
+  // A file can be overwritten in place. Returns true if one has changed since it was read, and is
+  // now read again. Earlier results of find_module stay allocated.
+  bool forget_changed_modules();
   [[nodiscard]] const ModuleFiles& get_module_files() const { return descriptors_; }
 
   // Of several files with one name, the first by path has that name, and the others are "NAME#2"
@@ -85,6 +91,8 @@ class BuildImages {
 
   // The start of the module's file, by which copies are recognised.
   [[nodiscard]] ByteView read_header(const std::string& module);
+  // Returns the module that `path` is, or is a copy of, or an empty string.
+  [[nodiscard]] std::string identify_file(const Path& path);
   // Returns the other modules that are copies of `module`.
   [[nodiscard]] std::vector<std::string> list_copies(const std::string& module);
 
@@ -97,6 +105,7 @@ class BuildImages {
 
  private:
   void add_module(const std::string& path, const std::shared_ptr<const FileDescriptor>& file);
+  const FileMetadata& get_metadata(const std::string& module);
   // Both return the build's module that the task maps under another name, or an empty string.
   [[nodiscard]] std::string find_renamed_module(const MemoryMapping& code);
   [[nodiscard]] std::string find_copied_module(int task_id, const MemoryMapping& code,
@@ -106,7 +115,13 @@ class BuildImages {
   std::map<std::string, std::string> aliases_;  // By path.
   std::map<std::string, std::shared_ptr<const ModuleImage>> images_;
   std::map<std::string, std::uint64_t> replacement_inodes_;  // By module.
-  std::map<std::string, FileMetadata> metadata_;  // Of descriptors_, once it has been needed.
+  struct Version {
+    std::string module;
+    std::uint64_t inode = 0;
+  };
+  std::map<std::string, Version> versions_;  // By alias.
+  std::vector<std::shared_ptr<const ModuleImage>> outdated_images_;
+  std::map<std::string, FileMetadata> metadata_;  // Of descriptors_, before their first use.
   std::map<std::string, Bytes> headers_;          // Likewise.
 };
 

@@ -290,8 +290,16 @@ std::optional<PlanFailure> plan_function(const ModuleImage& image, const PlanOpt
     auto windows = choose_patch_windows(fragments, fragment, hook_offsets, options.entry);
     const std::uint64_t begin = fragment.front().offset;
     if (windows.empty()) continue;
-    plan.fragments.push_back(
-        {begin, image.get_code(begin, fragment.back().get_end() - begin), std::move(windows)});
+    const auto code =
+        std::make_shared<const Bytes>(image.get_code(begin, fragment.back().get_end() - begin));
+    for (PatchWindow& window : windows) {
+      for (Instruction& instruction : window.instructions) {
+        instruction.bytes =
+            ByteView(*code).substr(instruction.offset - begin, instruction.bytes.size());
+        instruction.immediate = {};
+      }
+    }
+    plan.fragments.push_back({begin, *code, std::move(windows), code});
   }
   return {};
 }

@@ -34,10 +34,11 @@ struct FragmentPlan {
   std::uint64_t begin = 0;
   ByteView code;
   std::vector<PatchWindow> windows;  // Sorted, and not empty.
+  // What `code` and the instructions refer to. The module's file can be overwritten.
+  std::shared_ptr<const Bytes> storage;
 };
 
 struct FunctionPlan {
-  std::shared_ptr<const BuildImages> images;  // Owns the code that the fragments refer to.
   std::uint32_t function_id = 0;
   std::vector<BugCheck> checks;
   std::map<std::uint64_t, PlannedHook> hooks;  // By module offset.
@@ -59,7 +60,7 @@ struct PlanFailure {
   std::string reason;
 };
 
-// Completes a plan that has its first three members. The checks lie in one function of `image`.
+// Completes a plan that has its first two members. The checks lie in one function of `image`.
 [[nodiscard]] std::optional<PlanFailure> plan_function(const ModuleImage& image,
                                                        const PlanOptions& options,
                                                        FunctionPlan& plan);

@@ -24,12 +24,15 @@ std::uint64_t read_lock_limit(int task_id) {
 
 }  // namespace
 
+bool has_memory_lock_failed(int task_id) {
+  const std::optional<Registers> registers = read_registers(task_id);
+  return registers && registers->orig_rax == SYS_mlockall &&
+         static_cast<std::int64_t>(registers->rax) == -ENOMEM;
+}
+
 void repeat_memory_lock(int task_id, AddressRange runtime, const ServiceConfinement& confinement) {
   std::optional<Registers> registers = read_registers(task_id);
-  if (!registers || registers->orig_rax != SYS_mlockall ||
-      static_cast<std::int64_t>(registers->rax) != -ENOMEM) {
-    return;
-  }
+  if (!registers) return;
   const std::uint64_t flags = registers->rdi;
   const std::uint64_t number = (flags & MCL_ONFAULT) != 0 ? SYS_mlock2 : SYS_mlock;
   const std::vector<MemoryMapping> mappings = read_memory_mappings(task_id);

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <set>
 
+#include "execution_filter/linux/patching/undo_log.h"
 #include "platform/linux/process/process_control.h"
 #include "platform/linux/process/ptrace_injection.h"
 #include "platform/linux/process/ptrace_step.h"
@@ -33,22 +34,20 @@ Bytes make_runtime_code() {
   return code;
 }
 
-// Returns the address of the module if its code at `offset` is mapped.
-std::optional<std::uint64_t> find_module_base(const ModuleMap& modules, const std::string& module,
-                                              std::uint64_t offset) {
+// Returns the address of each mapping of the module whose code at `offset` is mapped.
+std::vector<std::uint64_t> list_module_bases(const ModuleMap& modules, const std::string& module,
+                                             std::uint64_t offset) {
+  std::vector<std::uint64_t> bases;
   for (const MemoryMapping& mapping : modules.get_mappings()) {
     if (mapping.file_offset != 0 || mapping.inode == 0 || get_module_name(mapping) != module)
       continue;
     const MemoryMapping* const code = modules.find_mapping(mapping.start + offset);
-    if (code != nullptr && code->is_executable && code->inode == mapping.inode)
-      return mapping.start;
+    // Several segments can start in the file's first page.
+    if (code != nullptr && code->is_executable && code->inode == mapping.inode &&
+        (bases.empty() || modules.find_mapping(bases.back() + offset) != code))
+      bases.push_back(mapping.start);
   }
-  return std::nullopt;
-}
-
-std::optional<std::uint64_t> find_module_base(const ModuleMap& modules, const FunctionPlan& plan) {
-  if (plan.fragments.empty()) return std::nullopt;
-  return find_module_base(modules, plan.get_module(), plan.fragments.front().begin);
+  return bases;
 }
 
 bool has_format_hook(const std::shared_ptr<const FunctionPlan>& plan) {
@@ -63,8 +62,10 @@ std::uint64_t find_vsnprintf(int task_id, const ModuleMap& modules, BuildImages&
   for (const std::string& libc : {std::string(kLibcModule), "libc.so"s, "ld-musl-x86_64.so.1"s}) {
     const ModuleImage* const image = images.find_module(libc);
     const auto offset = image == nullptr ? std::nullopt : image->find_export("vsnprintf");
-    const auto base = offset ? find_module_base(modules, libc, *offset) : std::nullopt;
-    if (base && image->is_loaded_at(task_id, *base)) return *base + *offset;
+    if (!offset) continue;
+    for (const std::uint64_t base : list_module_bases(modules, libc, *offset)) {
+      if (image->is_loaded_at(task_id, base)) return base + *offset;
+    }
   }
   return 0;
 }
@@ -74,10 +75,10 @@ bool has_planned_code(int task_id, const FragmentPlan& fragment, std::uint64_t m
   Bytes code = read_task_memory(task_id, module_base + fragment.begin, fragment.code.size());
   code.resize(fragment.code.size());
   for (const PatchWindow& window : fragment.windows) {
-    for (const Instruction& instruction : window.instructions) {
-      code.replace(instruction.offset - fragment.begin, instruction.bytes.size(),
-                   instruction.bytes);
-    }
+    const std::size_t index = window.instructions.front().offset - fragment.begin;
+    const std::size_t length = window.instructions.back().get_end() - fragment.begin - index;
+    if (is_patched_window(ByteView(code).substr(index, length)))
+      code.replace(index, length, fragment.code.substr(index, length));
   }
   return code == fragment.code;
 }
@@ -266,7 +267,7 @@ void PatchedProcess::apply_plans(int task_id, const FunctionPlans& plans, BuildI
   }
   const bool was_disabled = runtime_address_ != 0 && !has_active_patch();
   const std::set current_plans(plans.begin(), plans.end());
-  std::set<const FunctionPlan*> installed_plans;
+  std::set<std::pair<const FunctionPlan*, std::uint64_t>> installed_plans;
   for (InstalledPatch& patch : patches_) {
     const auto& [address, replacement] = *patch.code->windows.begin();
     // The module may have been unloaded, and loaded again.
@@ -276,12 +277,16 @@ void PatchedProcess::apply_plans(int task_id, const FunctionPlans& plans, BuildI
       restore_code(task_id, patch);
       patch.is_active = false;
     }
-    if (patch.is_active) installed_plans.insert(patch.plan.get());
+    if (patch.is_active) installed_plans.emplace(patch.plan.get(), patch.module_base);
   }
-  FunctionPlans new_plans = plans;
-  std::erase_if(new_plans, [&](const auto& plan) {
-    return installed_plans.contains(plan.get()) || !find_module_base(mapper.get_modules(), *plan);
-  });
+  std::vector<MappedPlan> new_plans;
+  for (const auto& plan : plans) {
+    if (plan->fragments.empty()) continue;
+    for (const std::uint64_t base : list_module_bases(mapper.get_modules(), plan->get_module(),
+                                                      plan->fragments.front().begin)) {
+      if (!installed_plans.contains({plan.get(), base})) new_plans.push_back({plan, base});
+    }
+  }
   if (runtime_address_ == 0 && !new_plans.empty())
     runtime_address_ = mapper.reset_disabled_runtime();
   while (!install_plans(mapper, new_plans, handle_failure)) {
@@ -343,10 +348,11 @@ Result<FragmentPatch> PatchedProcess::queue_patch(Mapper& mapper, const Function
   return make_error("no address near module={} is free", plan.get_module());
 }
 
-Result<PatchedProcess::Patches> PatchedProcess::queue_plan(
-    Mapper& mapper, const std::shared_ptr<const FunctionPlan>& plan) {
+Result<PatchedProcess::Patches> PatchedProcess::queue_plan(Mapper& mapper,
+                                                           const MappedPlan& mapped_plan) {
   Patches patches;
-  const std::uint64_t module_base = find_module_base(mapper.get_modules(), *plan).value();
+  const std::shared_ptr<const FunctionPlan>& plan = mapped_plan.plan;
+  const std::uint64_t module_base = mapped_plan.module_base;
   for (const FragmentPlan& fragment : plan->fragments) {
     // A module that is loaded again at an earlier address finds its trampolines still mapped.
     const auto previous = std::ranges::find_if(patches_, [&](const InstalledPatch& patch) {
@@ -363,7 +369,7 @@ Result<PatchedProcess::Patches> PatchedProcess::queue_plan(
   return patches;
 }
 
-bool PatchedProcess::install_plans(Mapper& mapper, const FunctionPlans& plans,
+bool PatchedProcess::install_plans(Mapper& mapper, const std::vector<MappedPlan>& plans,
                                    const FailureHandler& handle_failure) {
   const std::uint64_t previous_runtime_address = runtime_address_;
   std::vector<Result<Patches>> patches_by_plan;
@@ -377,7 +383,7 @@ bool PatchedProcess::install_plans(Mapper& mapper, const FunctionPlans& plans,
   for (std::size_t index = 0; index < plans.size(); ++index) {
     const Result<> status = patches_by_plan[index].and_then(
         [&](const Patches& patches) { return write_windows(mapper, patches); });
-    if (!status) handle_failure(*plans[index], status.error());
+    if (!status) handle_failure(*plans[index].plan, status.error());
   }
   return true;
 }
@@ -399,21 +405,33 @@ Result<> PatchedProcess::write_windows(const Mapper& mapper, const Patches& patc
   return {};
 }
 
-void PatchedProcess::restore_code(int task_id, const InstalledPatch& patch) {
+std::map<std::uint64_t, ByteView> PatchedProcess::list_original_bytes(const InstalledPatch& patch) {
+  std::map<std::uint64_t, ByteView> windows;
   for (const auto& [address, replacement] : patch.code->windows) {
     const std::uint64_t index = address - patch.module_base - patch.fragment->begin;
-    std::ignore = overwrite_task_memory(task_id, address,
-                                        patch.fragment->code.substr(index, replacement.size()));
+    windows[address] = patch.fragment->code.substr(index, replacement.size());
   }
+  return windows;
+}
+
+void PatchedProcess::restore_code(int task_id, const InstalledPatch& patch) {
+  for (const auto& [address, original] : list_original_bytes(patch))
+    std::ignore = overwrite_task_memory(task_id, address, original);
+}
+
+void PatchedProcess::save_undo_log(int task_id) const {
+  std::map<std::uint64_t, ByteView> windows;
+  for (const InstalledPatch& patch : patches_) {
+    if (patch.is_active) windows.merge(list_original_bytes(patch));
+  }
+  if (runtime_address_ != 0) write_undo_log(task_id, runtime_address_, windows);
 }
 
 void PatchedProcess::remove_everything(int task_id, BuildImages& images) {
   const ModuleMap modules = images.read_modules(task_id);
   for (const InstalledPatch& patch : std::exchange(patches_, {})) {
-    if (find_module_base(modules, patch.plan->get_module(), patch.fragment->begin) ==
-        patch.module_base) {
-      restore_code(task_id, patch);
-    }
+    const auto bases = list_module_bases(modules, patch.plan->get_module(), patch.fragment->begin);
+    if (std::ranges::count(bases, patch.module_base) != 0) restore_code(task_id, patch);
   }
   runtime_address_ = 0;
 }

@@ -24,6 +24,8 @@ class PatchedProcess {
   // A plan that needs a call which `confinement` forbids fails with kInjectionRefusal.
   void apply_plans(int task_id, const FunctionPlans& plans, BuildImages& images,
                    const ServiceConfinement& confinement, const FailureHandler& handle_failure);
+  // Lets a later tracer restore the code; see undo_log.h.
+  void save_undo_log(int task_id) const;
   // For a child that was forked during apply_plans: restores all code, whatever its state.
   void remove_everything(int task_id, BuildImages& images);
 
@@ -48,17 +50,23 @@ class PatchedProcess {
     bool is_active = true;
   };
 
+  struct MappedPlan {
+    std::shared_ptr<const FunctionPlan> plan;
+    std::uint64_t module_base = 0;
+  };
+
   using Patches = std::vector<InstalledPatch>;
 
   // Neighbouring functions share one mapping. Returns false if the call must be repeated.
-  [[nodiscard]] bool install_plans(Mapper& mapper, const FunctionPlans& plans,
+  [[nodiscard]] bool install_plans(Mapper& mapper, const std::vector<MappedPlan>& plans,
                                    const FailureHandler& handle_failure);
-  [[nodiscard]] Result<Patches> queue_plan(Mapper& mapper,
-                                           const std::shared_ptr<const FunctionPlan>& plan);
+  [[nodiscard]] Result<Patches> queue_plan(Mapper& mapper, const MappedPlan& mapped_plan);
   [[nodiscard]] Result<> write_windows(const Mapper& mapper, const Patches& patches);
   [[nodiscard]] Result<FragmentPatch> queue_patch(Mapper& mapper, const FunctionPlan& plan,
                                                   const FragmentPlan& fragment,
                                                   std::uint64_t module_base);
+  [[nodiscard]] static std::map<std::uint64_t, ByteView> list_original_bytes(
+      const InstalledPatch& patch);
   static void restore_code(int task_id, const InstalledPatch& patch);
 
   std::uint64_t runtime_address_ = 0;

@@ -2,6 +2,7 @@
 
 #include <linux/audit.h>
 #include <sys/prctl.h>
+#include <sys/ptrace.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
@@ -85,6 +86,30 @@ std::uint32_t evaluate_seccomp_filter(ByteView program, const seccomp_data& call
   return SECCOMP_RET_KILL;
 }
 
+std::optional<std::set<Bytes>> read_seccomp_filters(int task_id) {
+  std::set<Bytes> programs;
+  for (long index = 0;; ++index) {
+    const long length = ptrace(PTRACE_SECCOMP_GET_FILTER, task_id, index, nullptr);
+    if (length < 0) return errno == ENOENT ? std::optional(programs) : std::nullopt;
+    // SECCOMP_FILTER_FLAG_TSYNC can add a filter in between, so the buffer fits any.
+    Bytes program(BPF_MAXINSNS * sizeof(sock_filter), '\0');
+    program.resize(std::max(0L, ptrace(PTRACE_SECCOMP_GET_FILTER, task_id, index, program.data())) *
+                   sizeof(sock_filter));
+    programs.insert(std::move(program));
+  }
+}
+
+bool is_call_allowed(const std::set<Bytes>& programs, const SystemCall& call,
+                     std::uint64_t syscall_address) {
+  seccomp_data data{static_cast<int>(call.number), AUDIT_ARCH_X86_64,
+                    syscall_address + kSyscallInstruction.size()};
+  std::ranges::copy(call.arguments, data.args);
+  return std::ranges::all_of(programs, [&](const Bytes& program) {
+    const std::uint32_t action = evaluate_seccomp_filter(program, data) & SECCOMP_RET_ACTION_FULL;
+    return action == SECCOMP_RET_ALLOW || action == SECCOMP_RET_LOG;
+  });
+}
+
 bool is_seccomp_installation(const Registers& registers) {
   const auto operation = static_cast<std::uint32_t>(registers.rdi);
   // libseccomp detects supported flags with a null program.
@@ -119,13 +144,8 @@ void ServiceConfinement::record_filter(int task_id, std::uint64_t program_addres
 
 bool ServiceConfinement::allows_call(int task_id, const SystemCall& call,
                                      std::uint64_t syscall_address) const {
-  seccomp_data data{static_cast<int>(call.number), AUDIT_ARCH_X86_64,
-                    syscall_address + kSyscallInstruction.size()};
-  std::ranges::copy(call.arguments, data.args);
-  const bool is_allowed = std::ranges::all_of(programs_, [&](const Bytes& program) {
-    const std::uint32_t action = evaluate_seccomp_filter(program, data) & SECCOMP_RET_ACTION_FULL;
-    return action == SECCOMP_RET_ALLOW || action == SECCOMP_RET_LOG;
-  });
+  if (has_unknown_filters) return false;
+  const bool is_allowed = is_call_allowed(programs_, call, syscall_address);
   return is_allowed || (!installing_process_ids_.contains(read_status_number(task_id, "Tgid")) &&
                         count_seccomp_filters(task_id) == inherited_filter_count_);
 }

@@ -14,6 +14,11 @@ namespace tocsin {
 // instruction gives SECCOMP_RET_KILL.
 [[nodiscard]] std::uint32_t evaluate_seccomp_filter(ByteView program, const seccomp_data& call);
 
+// Reads the filters of a stopped task. Fails unless the caller has CAP_SYS_ADMIN and no filter.
+[[nodiscard]] std::optional<std::set<Bytes>> read_seccomp_filters(int task_id);
+[[nodiscard]] bool is_call_allowed(const std::set<Bytes>& programs, const SystemCall& call,
+                                   std::uint64_t syscall_address);
+
 // At a Seccomp stop: whether the call installs a filter.
 [[nodiscard]] bool is_seccomp_installation(const Registers& registers);
 
@@ -26,6 +31,9 @@ class ServiceConfinement {
   void observe_event(const TaskEvent& event);
   [[nodiscard]] bool allows_call(int task_id, const SystemCall& call,
                                  std::uint64_t syscall_address) const;
+
+  // While this is true, the task at hand has filters that the tracer neither knows nor can suspend.
+  bool has_unknown_filters = false;
 
  private:
   void record_filter(int task_id, std::uint64_t program_address);

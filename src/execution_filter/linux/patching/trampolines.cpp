@@ -259,6 +259,11 @@ class Assembler {
 
 }  // namespace
 
+bool is_patched_window(ByteView code) {
+  return !code.empty() && (code[0] == kTrap || code[0] == kCall || code[0] == kJump) &&
+         code.find_first_not_of(kTrapOpcodes, 1) == ByteView::npos;
+}
+
 Result<FragmentPatch> assemble_patch(const FunctionPlan& plan, const FragmentPlan& fragment,
                                      const PatchAddresses& addresses) {
   return Assembler(plan, fragment, addresses).assemble();

@@ -37,6 +37,9 @@ struct FragmentPatch {
   std::map<std::uint64_t, std::uint64_t> original_addresses;
 };
 
+// Whether `code` is what FragmentPatch::windows has for some window.
+[[nodiscard]] bool is_patched_window(ByteView code);
+
 // The length of the code does not depend on `addresses`. Fails if an operand is out of reach.
 [[nodiscard]] Result<FragmentPatch> assemble_patch(const FunctionPlan& plan,
                                                    const FragmentPlan& fragment,

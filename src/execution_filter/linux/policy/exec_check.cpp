@@ -1,5 +1,6 @@
 #include "execution_filter/linux/policy/exec_check.h"
 
+#include "effects/effect_class.h"
 #include "platform/clock.h"
 #include "platform/linux/process/procfs.h"
 #include "platform/random.h"
@@ -22,6 +23,11 @@ ExecCheck::ExecCheck(ExecutionFilterEnforcer& enforcer,
                   enforcer_.suspend_seccomp(task_id, is_suspended);
                 }}) {
   gate_.clear_effect = std::bind_front(&LiveChecks::clear_effect, &effects_);
+  set_agent_connected(true);
+}
+
+void ExecCheck::set_agent_connected(bool is_connected) {
+  gate_.set_agent_connected(is_connected, get_current_time());
 }
 
 void ExecCheck::set_filters(const ExecutionFilterSet& filters) {
@@ -43,8 +49,7 @@ void ExecCheck::set_build(const ReplicaSpec& build) {
   for (const std::string& variable : build.environment) {
     if (variable.starts_with("PATH=")) search_path_ = variable.substr(5);
   }
-  // The server may have replaced itself with a program of another name.
-  helper_ids_.clear();
+  helpers_.set_build(build);
 }
 
 ExecCheck::Outcome ExecCheck::handle_event(const TaskEvent& event) {
@@ -58,17 +63,13 @@ ExecCheck::Outcome ExecCheck::handle_event(const TaskEvent& event) {
   if (event.is_termination()) {
     gate_.remove_task(event.task_id);
     paused_events_.erase(event.task_id);
-    helper_ids_.erase(event.task_id);
-    pending_helper_ids_.erase(event.task_id);
+    helpers_.remove_task(event.task_id);
   } else if (event.is_task_creation()) {
-    if (is_helper_task(event.task_id) && is_unreaped_task(event.value))
-      helper_ids_.insert(event.value);
+    helpers_.observe_child(event.task_id, event.value);
   } else if (event.kind == TaskEventKind::Exec) {
-    // The event's value is the ID that the thread had before its execve.
-    if (pending_helper_ids_.erase(event.value) + helper_ids_.erase(event.value) > 0)
-      helper_ids_.insert(event.task_id);
+    helpers_.observe_exec(event.task_id, event.value);
   } else if (event.kind == TaskEventKind::Seccomp && build_ && !filters_.empty() &&
-             !is_helper_task(event.task_id)) {
+             !helpers_.contains_task(event.task_id)) {
     return check_call(event);
   }
   return Outcome::Unaffected;
@@ -91,16 +92,21 @@ ExecCheck::Outcome ExecCheck::check_call(const TaskEvent& event) {
   const ExecAction action =
       assessment ? gate_.admit_call(task_id, call, assessment->risk, get_current_time())
                  : ExecAction::Run;
-  pending_helper_ids_.erase(task_id);
-  if (action == ExecAction::Run && Path(call.path).filename() != Path(build_->program).filename() &&
-      !is_service_program(*build_, task_id, observed->path))
-    pending_helper_ids_.insert(task_id);
+  helpers_.observe_call(task_id,
+                        action == ExecAction::Run &&
+                            Path(call.path).filename() != Path(build_->program).filename() &&
+                            !is_service_program(*build_, task_id, observed->path));
   return apply_action(event, action, assessment ? assessment->bug_id : BugId(), EPERM);
 }
 
 ExecCheck::Outcome ExecCheck::check_effect(const TaskEvent& event, CallJudgement judgement) {
   if (is_starting_) judgement.risk = std::min(judgement.risk, CallRisk::Familiar);
   if (judgement.action == ExecAction::Pause) {
+    // No input arrives without the agent, so a review would find no session for a new call.
+    if (gate_.is_agent_away() && judgement.risk == CallRisk::High &&
+        !find_effect_class(judgement.effect.type)
+             ->needs_explanation(judgement.effect, judgement.risk))
+      judgement.risk = CallRisk::Familiar;
     judgement.action = gate_.admit_call(event.task_id, to_call(judgement.effect), judgement.risk,
                                         get_current_time());
   }

@@ -1,10 +1,9 @@
 #pragma once
 
-#include <set>
-
 #include "call_policy/exec_gate.h"
 #include "effects/linux/live_checks.h"
 #include "execution_filter/linux/enforcer.h"
+#include "execution_filter/linux/policy/helper_processes.h"
 #include "sandbox/linux/spec/replica_spec.h"
 
 namespace tocsin {
@@ -31,6 +30,8 @@ class ExecCheck {
   // For a tracer that outlives the service's runs: until the next set_build, the calls are those of
   // a start, which no session explains. Input may be queued already, so replays still decide them.
   void expect_start() { is_starting_ = true; }
+  // It is true until the first call.
+  void set_agent_connected(bool is_connected);
   // Call it for every event of the service's tasks.
   [[nodiscard]] Outcome handle_event(const TaskEvent& event);
   void apply_decision(const ExecDecision& decision);
@@ -41,9 +42,7 @@ class ExecCheck {
   [[nodiscard]] LiveChecks& get_effects() { return effects_; }
   [[nodiscard]] const LiveChecks& get_effects() const { return effects_; }
 
-  // Whether the task runs a program that an allowed call has started and that replicas skip. Its
-  // calls follow from that one, and are not checked.
-  [[nodiscard]] bool is_helper_task(int task_id) const { return helper_ids_.contains(task_id); }
+  [[nodiscard]] HelperProcesses& get_helpers() { return helpers_; }
 
  private:
   [[nodiscard]] Outcome check_call(const TaskEvent& event);
@@ -61,8 +60,7 @@ class ExecCheck {
   bool is_starting_ = false;
   std::string search_path_;
   std::map<int, TaskEvent> paused_events_;
-  std::set<int> helper_ids_;
-  std::set<int> pending_helper_ids_;  // They are helpers once their execve has succeeded.
+  HelperProcesses helpers_;
 };
 
 }  // namespace tocsin

@@ -199,11 +199,18 @@ struct MarkedPage {
 
 inline constexpr unsigned kLineShift = 6;
 
+// Lets a later tracer restore the code; see undo_log.h. Its position must not change.
+struct UndoLogHeader {
+  std::uint64_t magic;
+  std::uint64_t offset, size_bytes;  // The offset counts from the State.
+};
+
 // Zero is the initial value. Pages that are never touched take no memory.
 struct State {
   std::uint64_t vsnprintf_address;
   // No patch is left, so the tracer may be gone. A thread can still be inside a trampoline.
   std::uint64_t is_disabled;
+  UndoLogHeader undo_log_header;
   std::array<std::uint64_t, 4> scratch;  // For the arguments of the tracer's injected calls.
   std::uint64_t code_version;            // Counts writes to executed bytes.
   std::uint64_t skip_generation;  // The tracer increments it after a request with a skipped write.
@@ -223,6 +230,7 @@ struct State {
   Table<MarkedPage, 256> marked_pages;
   // The hash of each record whose set in `frames` was full. It is sized for a stack of 8 MiB.
   Table<std::uint64_t, 65536> spilled_frames;
+  std::array<char, 2 << 20> undo_log;
 };
 
 }  // namespace tocsin::runtime

@@ -12,6 +12,7 @@
 #include <ctime>
 
 #include "platform/files.h"
+#include "platform/linux/process/process_control.h"
 
 namespace tocsin {
 namespace {
@@ -191,6 +192,20 @@ char read_task_state(const FileDescriptor& stat_file) {
   const std::string content = read_short_file(stat_file);
   const std::size_t name_end = content.rfind(") ");  // The name may itself contain ") ".
   return name_end == std::string::npos ? 'X' : content[name_end + 2];
+}
+
+std::uint64_t read_start_ticks(int task_id) {
+  constexpr int kStartTimeField = 22;
+  return parse_stat_field(read_task_file(task_id, "stat"), kStartTimeField);
+}
+
+bool is_kernel_worker(int task_id) {
+  constexpr int kFlagsField = 9;
+  constexpr std::uint64_t kIoWorkerFlag = 0x10;
+  constexpr std::uint64_t kUserWorkerFlag = 0x4000;  // Since Linux 6.4; before that, PF_USED_ASYNC.
+  const std::uint64_t flags = parse_stat_field(read_task_file(task_id, "stat"), kFlagsField);
+  return (flags & kIoWorkerFlag) != 0 ||
+         ((flags & kUserWorkerFlag) != 0 && is_kernel_at_least("6.4"));
 }
 
 std::uint64_t read_heap_start(int task_id) {

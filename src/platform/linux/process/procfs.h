@@ -61,6 +61,10 @@ enum class WaitKind : std::uint8_t {
   PollOrSleep,  // It is blocked in poll, select or nanosleep.
 };
 [[nodiscard]] WaitKind read_wait_kind(const FileDescriptor& wchan_file);
+// Returns the clock ticks from the boot to the task's start, or 0.
+[[nodiscard]] std::uint64_t read_start_ticks(int task_id);
+// Whether the kernel runs the thread for its process, as for io_uring. It never enters user mode.
+[[nodiscard]] bool is_kernel_worker(int task_id);
 // Returns the initial program break, or 0.
 [[nodiscard]] std::uint64_t read_heap_start(int task_id);
 // Returns std::nullopt unless the task sleeps or is stopped inside a syscall.

@@ -55,10 +55,10 @@ TaskEvent decode_wait_status(int task_id, int status) {
   }
 }
 
-std::optional<TaskEvent> receive_task_event(int process_group_id, int flags) {
+// `selector` is the first argument of waitpid.
+std::optional<TaskEvent> receive_task_event(int selector, int flags) {
   int status = 0;
-  const auto task_id = TEMP_FAILURE_RETRY(
-      waitpid(process_group_id == 0 ? -1 : -process_group_id, &status, __WALL | flags));
+  const auto task_id = TEMP_FAILURE_RETRY(waitpid(selector, &status, __WALL | flags));
   if (task_id <= 0) return std::nullopt;
   return decode_wait_status(static_cast<int>(task_id), status);
 }
@@ -100,11 +100,22 @@ Result<> seize_process(int process_id) {
 }
 
 std::optional<TaskEvent> poll_task_event(int process_group_id) {
-  return receive_task_event(process_group_id, WNOHANG);
+  return receive_task_event(process_group_id == 0 ? -1 : -process_group_id, WNOHANG);
+}
+
+std::optional<TaskEvent> poll_prepared_event(const std::function<void(const TaskEvent&)>& prepare) {
+  while (true) {
+    siginfo_t info{};
+    waitid(P_ALL, 0, &info, WEXITED | WNOHANG | WNOWAIT | __WALL);
+    if (info.si_pid == 0) return std::nullopt;
+    if (info.si_code == CLD_TRAPPED && info.si_status < NSIG)
+      prepare({info.si_pid, TaskEventKind::Signal, info.si_status});
+    if (const auto event = receive_task_event(info.si_pid, WNOHANG)) return event;
+  }
 }
 
 std::optional<TaskEvent> wait_for_task_event(int process_group_id) {
-  return receive_task_event(process_group_id, 0);
+  return receive_task_event(process_group_id == 0 ? -1 : -process_group_id, 0);
 }
 
 bool is_unreaped_task(int task_id) {
@@ -136,6 +147,25 @@ void interrupt_task(int task_id) { ptrace(PTRACE_INTERRUPT, task_id, nullptr, nu
 void kill_tracee(int task_id) {
   signal_process(task_id, SIGKILL);
   ptrace(PTRACE_KILL, task_id, nullptr, nullptr);
+}
+
+// The value identifies the sender also in another PID namespace.
+void send_tracer_signal(int process_id, int task_id, int signal_number) {
+  siginfo_t info{};
+  info.si_code = SI_QUEUE;
+  info.si_value.sival_int = getpid();
+  syscall(SYS_rt_tgsigqueueinfo, process_id, task_id, signal_number, &info);
+}
+
+bool is_tracer_signal(int task_id) {
+  siginfo_t info{};
+  ptrace(PTRACE_GETSIGINFO, task_id, nullptr, &info);
+  return info.si_code == SI_KERNEL ||
+         (info.si_code == SI_QUEUE && info.si_value.sival_int == getpid());
+}
+
+bool needs_restart_syscall(const Registers& registers) {
+  return is_in_syscall(registers) && static_cast<std::int64_t>(registers.rax) == kRestartBlock;
 }
 
 bool is_syscall_interrupted(const Registers& registers) {

@@ -5,6 +5,7 @@
 #include <array>
 #include <cstdint>
 #include <cstring>
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -23,6 +24,10 @@ struct SystemCall {
   std::uint64_t number = 0;
   std::array<std::uint64_t, 6> arguments{};
 };
+
+// Whether the seccomp filters of a stopped task allow a call from the `syscall` at that address.
+using CallPredicate =
+    std::function<bool(int task_id, const SystemCall& call, std::uint64_t syscall_address)>;
 
 enum class TaskEventKind : std::uint8_t {
   Exited,        // `value` is the exit status.
@@ -67,6 +72,10 @@ struct SignalInfo {
 
 // Returns the next event without blocking. process_group_id=0 selects every child and tracee.
 [[nodiscard]] std::optional<TaskEvent> poll_task_event(int process_group_id);
+// Like poll_task_event(0). If the event is a Signal stop, `prepare` runs before it is received,
+// while the signal would still be delivered after the caller's exit.
+[[nodiscard]] std::optional<TaskEvent> poll_prepared_event(
+    const std::function<void(const TaskEvent&)>& prepare);
 // Blocks for the next event; returns std::nullopt when no such child or tracee remains.
 [[nodiscard]] std::optional<TaskEvent> wait_for_task_event(int process_group_id);
 
@@ -79,8 +88,14 @@ void resume_transparently(const TaskEvent& event, ResumeMode mode = ResumeMode::
 void interrupt_task(int task_id);
 // Unlike kill, this needs no permission over the tracee's user.
 void kill_tracee(int task_id);
+// Sends a signal to one tracee, such that is_tracer_signal recognises it.
+void send_tracer_signal(int process_id, int task_id, int signal_number);
+// At a Signal stop: whether send_tracer_signal or the kernel itself has sent the signal.
+[[nodiscard]] bool is_tracer_signal(int task_id);
 // Whether the task is leaving a syscall that a signal or an interrupt cut short.
 [[nodiscard]] bool is_syscall_interrupted(const Registers& registers);
+// Whether that syscall is going to continue as restart_syscall.
+[[nodiscard]] bool needs_restart_syscall(const Registers& registers);
 // At an Interrupted stop: moves a task that was blocked back to its `syscall` instruction.
 void rewind_interrupted_syscall(int task_id);
 // At an Interrupted stop: the blocked syscall restarts, unless a pending signal's handler runs.

@@ -61,8 +61,7 @@ int SyscallInjector::step_until_stop() {
     const int status = info.si_status;
     waitid(P_PID, task_id_, &info, WSTOPPED | WNOHANG | __WALL);
     // A SIGSTOP from the kernel is a kernel program's request to the tracer, which has that too.
-    has_suppressed_stop_signal_ |=
-        (status & 0xff) == SIGSTOP && read_signal_info(task_id_).code != SI_KERNEL;
+    has_suppressed_stop_signal_ |= status == SIGSTOP && !is_tracer_signal(task_id_);
     return status;
   }
   saved_registers_.reset();
