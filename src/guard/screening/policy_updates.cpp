@@ -33,9 +33,15 @@ AddressClass ScreeningPipeline::classify_client(const LoggedSession& session) co
   return policy_.get_addresses().classify_address(session.client.address(), get_current_time());
 }
 
+bool ScreeningPipeline::has_released_input(const LoggedSession& session) const {
+  const auto state = sessions_.find(session.session_id);
+  return state != sessions_.end() && state->second.has_released_input;
+}
+
 // Such input has collected while a worm may have been probing, and its arrival is no overload. A
 // session that began in the backlog belongs to it until it is longer than a worm's.
 bool ScreeningPipeline::is_released(const LoggedSession& session, TimePoint current_time) const {
+  if (has_released_input(session)) return true;
   return session.start_time < release_time_ &&
          current_time < release_time_ + context_.settings.hold_timeout &&
          (session.last_input_time < release_time_ || !is_long(session));
@@ -181,6 +187,9 @@ void ScreeningPipeline::review_jobs(TimePoint current_time) {
     if (job.evidence.has_hit &&
         (isolation_pool_.is_starting() || (job.stage == ScreeningStage::Classification &&
                                            harmless_program_count_ < kMaxGraceProgramCount)))
+      policy_.extend_grace(current_time);
+    // New input that waits behind a released backlog is no overload either.
+    if (job.stage == ScreeningStage::Shared && has_released_input(*job.session))
       policy_.extend_grace(current_time);
     requeue_job(job, current_time);
     if (job.stage != ScreeningStage::Shared || !(needs_capacity || job.input.is_cut_off)) continue;

@@ -109,6 +109,12 @@ bool ScreeningPipeline::is_at_request_boundary(const LoggedSession& session) con
          state->second.boundary_frame_count == session.record.get_view().total_frame_count;
 }
 
+bool ScreeningPipeline::expects_reply(const LoggedSession& session) const {
+  const auto state = sessions_.find(session.session_id);
+  return state != sessions_.end() && !session.record.empty() &&
+         state->second.answered_frame_count == session.record.get_view().total_frame_count;
+}
+
 void ScreeningPipeline::submit_input(const LoggedSession& session, ScreeningInput input,
                                      DecisionHandler handler) {
   // Observe mode may have left a job for frames that the service already has.
@@ -236,6 +242,8 @@ void ScreeningPipeline::finish_job(ScreeningJob& job, ScreeningAction action) {
   const std::uint64_t end_index = finished.frame_index + finished.input.frame_count;
   if (action == ScreeningAction::Pass && evidence.ends_request)
     sessions_.at(session.session_id).boundary_frame_count = end_index;
+  if (action == ScreeningAction::Pass && evidence.has_reply)
+    sessions_.at(session.session_id).answered_frame_count = end_index;
   if (action == ScreeningAction::PassUnscreened) last_skip_time_ = get_current_time();
   // A UDP flow continues, and the shared replica cannot follow it without the blocked datagram.
   if (action == ScreeningAction::Block)

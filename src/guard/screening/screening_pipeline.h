@@ -47,6 +47,8 @@ class ScreeningPipeline {
   [[nodiscard]] bool may_skip(const LoggedSession& session, TimePoint current_time) const;
   // Whether the service holds no input that could become an exploit when the stream ends.
   [[nodiscard]] bool is_at_request_boundary(const LoggedSession& session) const;
+  // Whether a replica has answered the session's last forwarded frames.
+  [[nodiscard]] bool expects_reply(const LoggedSession& session) const;
   [[nodiscard]] bool must_screen_end(const LoggedSession& session, TimePoint current_time) const;
   void submit_input(const LoggedSession& session, ScreeningInput input, DecisionHandler handler);
   // Observe mode: screens the session's last frame, which has been forwarded, unless too many wait.
@@ -65,8 +67,15 @@ class ScreeningPipeline {
   void restart_screeners();
   // Call it when the agent has supplied or withdrawn a back end.
   void resume_screening();
-  // Call it when sessions have waited for the gate or the back end, and may now continue.
-  void handle_backlog_release() { release_time_ = get_current_time(); }
+  // Call it when sessions have waited for the gate or the back end, and may now continue. The
+  // sessions that start within arrival_delay belong to that backlog.
+  void handle_backlog_release(Duration arrival_delay = {}) {
+    release_time_ = std::max(release_time_, get_current_time() + arrival_delay);
+  }
+  // Says whether the session's next frames have waited outside of it, in the kernel's queue.
+  void set_released_input(const LoggedSession& session, bool has_released_input) {
+    sessions_[session.session_id].has_released_input = has_released_input;
+  }
   void attach_screener(std::uint64_t screener_id, FileDescriptor socket);
   void apply_verdict(std::uint64_t classification_id, const ScreeningVerdict& verdict) {
     classifications_.apply_verdict(classification_id, verdict);
@@ -111,6 +120,8 @@ class ScreeningPipeline {
     std::uint64_t failed_frame_count = 0;
     std::size_t reply_bytes = 0;                        // Sent to it since the last input.
     std::optional<std::uint64_t> boundary_frame_count;  // See is_at_request_boundary.
+    bool has_released_input = false;
+    std::uint64_t answered_frame_count = 0;  // A replica has answered a batch that ended there.
   };
 
   // screening_pipeline.cpp: jobs.
@@ -142,6 +153,7 @@ class ScreeningPipeline {
 
   // policy_updates.cpp: what the policy is told, and what follows from its answers.
   [[nodiscard]] AddressClass classify_client(const LoggedSession& session) const;
+  [[nodiscard]] bool has_released_input(const LoggedSession& session) const;
   [[nodiscard]] bool is_released(const LoggedSession& session, TimePoint current_time) const;
   // For input on which the replicas give no verdict.
   [[nodiscard]] bool may_pass_unscreened(const LoggedSession& session) const;

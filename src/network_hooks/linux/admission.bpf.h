@@ -69,14 +69,21 @@ static __always_inline enum Admission admit_packet(const struct Service* service
                                                                                     : kBypass;
 }
 
-// Without a listener, TCP would refuse the connection.
+static __always_inline __u64 get_later_time(__u64 first_ns, __u64 second_ns) {
+  return first_ns > second_ns ? first_ns : second_ns;
+}
+
+// Without a listener TCP would refuse the connection, and a dying listener would reset it.
 static __always_inline int must_await_restart(const struct Service* service) {
   const struct ServiceFault* fault = bpf_map_lookup_elem(&service_faults, &service->id);
-  if (!fault) return 0;
-  const __u64 crash_time_ns = fault->crash_time_ns;
+  const struct ServerRecord* server = bpf_map_lookup_elem(&service_servers, &service->id);
+  if (!fault || !server) return 0;
+  const __u64 failure_time_ns = get_later_time(server->crash_time_ns, server->failure_time_ns);
+  const __u64 crash_time_ns = get_later_time(fault->crash_time_ns, failure_time_ns);
   if (crash_time_ns <= service->control->policy.recovery_time_ns ||
       service->time_ns > crash_time_ns + TOCSIN_MAX_RESTART_NS)
     return 0;
+  service->control->counters.server_failure_time_ns = failure_time_ns;
   service->control->counters.crash_time_ns = crash_time_ns;
   return 1;
 }
@@ -108,19 +115,28 @@ static __always_inline int reserve_release_order(const struct Service* service,
   return 1;
 }
 
+// For a SYN that the gate may serve.
+static __always_inline int must_queue_connection(const struct Service* service,
+                                                 const struct __sk_buff* skb,
+                                                 const struct PacketHeader* packet) {
+  const struct ServiceControl* control = service->control;
+  if (is_own_packet(service, skb)) return 0;
+  if (is_enforced(service) &&
+      (must_await_restart(service) || (service->time_ns < control->policy.connection_deadline_ns &&
+                                       !is_bypassed(&control->bypass, packet, service->time_ns))))
+    return 1;
+  return service->time_ns < control->connection_order_deadline_ns;
+}
+
 static __always_inline int must_queue_packet(const struct Service* service,
                                              const struct __sk_buff* skb,
                                              const struct PacketHeader* packet) {
-  if (service->control->queues_datagrams && packet->protocol == kIpProtocolUdp) return 1;
   // The loader has injected it.
   if (packet->protocol == kIpProtocolUdp && has_guard_verdict(service, skb)) return 0;
+  if (service->control->queues_all_input) return !is_own_packet(service, skb);
+  if (is_connection_request(packet) && must_queue_connection(service, skb, packet)) return 1;
   if (is_enforced(service) && admit_packet(service, skb, packet) >= kScreen) return 1;
-  if (reserve_release_order(service, skb, packet)) return 1;
-  if (!is_enforced(service) || !is_connection_request(packet) || is_own_packet(service, skb))
-    return 0;
-  return must_await_restart(service) ||
-         (service->time_ns < service->control->policy.connection_deadline_ns &&
-          !is_bypassed(&service->control->bypass, packet, service->time_ns));
+  return reserve_release_order(service, skb, packet) || is_early_reset(service, packet);
 }
 
 static __always_inline int is_denied(const struct Service* service, const struct __sk_buff* skb,

@@ -1,11 +1,12 @@
 #include "network_hooks/linux/paced_release.h"
 
 #include <algorithm>
+#include <map>
+#include <set>
 #include <thread>
 
-#include "network_hooks/linux/flow_key.h"
 #include "platform/clock.h"
-#include "platform/socket_queues.h"
+#include "platform/linux/network/socket_status.h"
 
 namespace tocsin {
 namespace {
@@ -15,39 +16,66 @@ constexpr Duration kPollInterval = std::chrono::milliseconds(1);
 // Older packets are accepted together.
 constexpr std::uint32_t kMaxPacedIdCount = 1 << 16;
 
-std::vector<SocketAddress> list_datagram_addresses(std::span<const SocketEntry> sockets) {
-  std::vector<SocketAddress> addresses;
-  for (const SocketEntry& entry : sockets) {
-    if (entry.protocol != kIpProtocolUdp) continue;
-    const asio::ip::address_v6 address(std::bit_cast<MappedAddress>(entry.address));
-    if (address.is_unspecified())
-      addresses.emplace_back(asio::ip::address_v4::loopback(), entry.port);
-    addresses.emplace_back(
-        address.is_unspecified() ? asio::ip::address_v6::loopback() : unmap_address(address),
-        entry.port);
+using PortSet = std::set<std::uint16_t>;
+
+bool has_half_full_buffer(int diagnostics_socket, const PortSet& ports) {
+  const std::uint16_t port = ports.size() == 1 ? *ports.begin() : 0;
+  return !ports.empty() &&
+         std::ranges::any_of(
+             list_receivers(diagnostics_socket, Protocol::Udp, port, /*has_handshakes=*/false),
+             [&](const SocketStatus& socket) {
+               return ports.contains(socket.port) && socket.used_capacity > socket.capacity / 2;
+             });
+}
+
+// Of the fullest listener. A handshake whose SYN-ACK has had no answer in time does not count.
+std::int64_t count_free_slots(int diagnostics_socket, const PortSet& ports) {
+  std::int64_t slot_count = kMaxPacedIdCount;
+  if (ports.empty()) return slot_count;
+  const auto sockets =
+      list_receivers(diagnostics_socket, Protocol::Tcp, 0, /*has_handshakes=*/true);
+  std::map<std::uint16_t, std::int64_t> handshake_counts;
+  for (const SocketStatus& socket : sockets) {
+    if (socket.kind == SocketStatus::Kind::Handshake && !socket.has_retransmitted)
+      ++handshake_counts[socket.port];
   }
-  return addresses;
+  for (const SocketStatus& socket : sockets) {
+    if (socket.kind != SocketStatus::Kind::Listener || !ports.contains(socket.port)) continue;
+    slot_count = std::min(
+        slot_count, static_cast<std::int64_t>((socket.capacity + 1) / 2 - socket.used_capacity) -
+                        handshake_counts[socket.port]);
+  }
+  return slot_count;
 }
 
 }  // namespace
 
-void release_packets(PacketQueue& queue, const QueueUsage& usage, int diagnostics_socket,
+void release_packets(const NetworkNamespace& network, PacketQueue& queue, int diagnostics_socket,
                      std::span<const SocketEntry> sockets) {
-  const std::vector<SocketAddress> addresses = list_datagram_addresses(sockets);
-  const auto is_half_full = [&](const SocketAddress& address) {
-    const auto buffer =
-        query_udp_receive_buffer(diagnostics_socket, address.data(), address.data());
-    return buffer && buffer->used_bytes > buffer->capacity_bytes / 2;
-  };
-  const TimePoint deadline = get_current_time() + kReleaseTimeout;
+  PortSet udp_ports;
+  PortSet tcp_ports;
+  for (const SocketEntry& entry : sockets)
+    (entry.protocol == kIpProtocolUdp ? udp_ports : tcp_ports).insert(entry.port);
+  const auto read_usage = [&] { return network.read_queue_usage(queue).value_or(QueueUsage()); };
+  QueueUsage usage = read_usage();
   std::uint32_t packet_id = usage.last_packet_id - std::min(usage.last_packet_id, kMaxPacedIdCount);
-  while (!addresses.empty() && packet_id != usage.last_packet_id && get_current_time() < deadline) {
-    if (std::ranges::any_of(addresses, is_half_full)) {
+  std::int64_t slot_count = 0;
+  bool may_have_full_buffer = true;
+  for (const TimePoint deadline = get_current_time() + kReleaseTimeout;
+       usage.packet_count > 0 && packet_id != usage.last_packet_id &&
+       get_current_time() < deadline;) {
+    if (slot_count <= 0) slot_count = count_free_slots(diagnostics_socket, tcp_ports);
+    if (slot_count <= 0 ||
+        (may_have_full_buffer && has_half_full_buffer(diagnostics_socket, udp_ports))) {
       std::this_thread::sleep_for(kPollInterval);
-    } else {
-      queue.accept_packets_up_to(++packet_id);
-      queue.send_verdicts();
+      continue;
     }
+    queue.accept_packets_up_to(++packet_id);
+    queue.send_verdicts();
+    // Many IDs have no packet any more.
+    const std::uint32_t previous_count = std::exchange(usage, read_usage()).packet_count;
+    may_have_full_buffer = usage.packet_count != previous_count;
+    slot_count -= may_have_full_buffer ? 1 : 0;
   }
 }
 

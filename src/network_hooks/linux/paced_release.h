@@ -7,9 +7,10 @@
 
 namespace tocsin {
 
-// Accepts the packets of a queue that no guard serves, one at a time, and waits while the buffer of
-// one of `sockets` is half full. After 5 s the remaining ones stay in the queue.
-void release_packets(PacketQueue& queue, const QueueUsage& usage, int diagnostics_socket,
+// Accepts the packets of a queue that no guard serves, in order. It does not read them, so it waits
+// while the buffer or the backlog of any of `sockets` is half full. After 5 s the remaining ones
+// stay in the queue.
+void release_packets(const NetworkNamespace& network, PacketQueue& queue, int diagnostics_socket,
                      std::span<const SocketEntry> sockets);
 
 }  // namespace tocsin

@@ -28,7 +28,7 @@ struct RelayRequest {
     Activate,     // Input for the port of `flow` waits, and the service is down.
     Ping,
     // These three are followed by a packet for one of the service's selectors.
-    AcceptReplacement,
+    AcceptReplacement,  // Of a TCP segment. See TcpSegment::refresh_header.
     // For a datagram that the kernel has discarded from a queue, in place of Repeat and Accept.
     InjectDatagram,
     InjectAcceptedDatagram,

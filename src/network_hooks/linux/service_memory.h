@@ -143,8 +143,9 @@ struct ServiceCounters {
   __u64 lost_input_count;
   __u64 uncaptured_packet_count;
   __u64 packet_tail_count;
-  __u64 freeze_time_ns;  // Of the latest fault that has sent a record to kSpareRing.
-  __u64 crash_time_ns;   // Of the latest crash that has held a connection.
+  __u64 freeze_time_ns;          // Of the latest fault that has sent a record to kSpareRing.
+  __u64 crash_time_ns;           // Of the latest crash that has held a connection.
+  __u64 server_failure_time_ns;  // At that time, of the server itself, or 0.
 };
 
 struct ServiceControl {
@@ -152,13 +153,14 @@ struct ServiceControl {
   __u32 handled_request_number;  // The loader writes it. See RelayRequest.
   // The loader sets it while it queues the held packets again. Through an open gate they would all
   // pass at once, and overflow their socket.
-  __u32 queues_datagrams;
+  __u32 queues_all_input;
   struct ServiceCounters counters __attribute__((aligned(128)));
   struct BypassTable bypass __attribute__((aligned(128)));
   // While the guard releases held datagrams, this many new ones are queued behind them, until that
   // time. The kernel counts it down.
   __s64 ordered_datagram_count;
   __u64 order_deadline_ns;
+  __u64 connection_order_deadline_ns;  // Until then new SYNs are queued behind the held ones.
   struct PacketTail packet_tails[kPacketTailCount];
 };
 
@@ -171,5 +173,9 @@ struct ConnectionState {
   __u32 receive_next;
   // While it has received nothing: the number of its first record in kHeadRing, or an earlier one.
   __u32 head_record_number;
+  // The remaining members are set for kFullConnection.
+  __u32 send_unacknowledged;
+  __u32 acknowledged_bytes;  // Of its output, at most 2^31 - 1.
+  __u32 recent_timestamp;    // The client's, or 0.
 };
 // NOLINTEND(modernize-avoid-c-arrays, performance-enum-size)

@@ -9,6 +9,7 @@
 #include "network_hooks/linux/flow_key.h"
 #include "network_hooks/linux/paced_release.h"
 #include "network_hooks/linux/socket_registration.h"
+#include "network_hooks/linux/tcp_segment.h"
 #include "platform/clock.h"
 #include "platform/descriptor_transfer.h"
 #include "process_hooks/linux/kernel_abi.h"
@@ -41,7 +42,7 @@ std::uint32_t ServiceRelay::get_service_id() const {
 
 Result<FileDescriptor> ServiceRelay::attach_guard(const NetworkAttachment& attachment) {
   channel_.reset();
-  std::atomic_ref(maps_.control->queues_datagrams).store(0);  // A loader may have died with it set.
+  std::atomic_ref(maps_.control->queues_all_input).store(0);  // A loader may have died with it set.
   cgroup_directory_ = attachment.cgroup_directory;
   TOCSIN_ASSIGN_OR_RETURN(
       network, open_namespace(
@@ -118,8 +119,16 @@ void ServiceRelay::handle_packet_request(const RelayRequest& request, ByteView p
       header && is_service_address(programs_, maps_.record.attachment_id, *network, *header);
   if (request.type == RelayRequest::Type::AcceptReplacement) {
     const auto packet_id = static_cast<std::uint32_t>(request.id);
-    if (!is_own || packet.size() > kQueueCopyBytes) return packets.drop_packet(packet_id);
-    return packets.accept_packet(packet_id, maps_.record.verdict_mark, packet);
+    if (!header || header->protocol != kIpProtocolTcp || packet.size() > kQueueCopyBytes)
+      return packets.drop_packet(packet_id);
+    packets.send_verdicts();  // They precede it.
+    std::uint32_t interface_index = request.interface_index;
+    const ConnectionState state = network->query_connection(
+        programs_.get_query_program(), maps_.record.attachment_id, header->flow, interface_index);
+    if (!is_own && state.kind == kNoConnection) return packets.drop_packet(packet_id);
+    Bytes replacement(packet);
+    TcpSegment(replacement).refresh_header(state);
+    return packets.accept_packet(packet_id, maps_.record.verdict_mark, replacement);
   }
   const std::uint32_t mark =
       request.type == RelayRequest::Type::InjectAcceptedDatagram ? maps_.record.verdict_mark : 0;
@@ -145,9 +154,9 @@ void ServiceRelay::activate_service(std::uint16_t port) {
 
 void ServiceRelay::start_guard(const RelayRequest& request) {
   confirm_request(request);  // Before the guard can read the number of an earlier one.
-  std::atomic_ref(maps_.control->queues_datagrams).store(1);
+  std::atomic_ref(maps_.control->queues_all_input).store(1);
   for (auto& [cookie, queue] : queues_) queue.packets.repeat_all_packets();
-  std::atomic_ref(maps_.control->queues_datagrams).store(0);
+  std::atomic_ref(maps_.control->queues_all_input).store(0);
   send_reply({RelayReply::Type::Memory, maps_.record.main_block_count, 0, request.id},
              std::array{maps_.memory.get()});
   for (const auto& [cookie, queue] : queues_) send_queue(queue);
@@ -202,7 +211,7 @@ void ServiceRelay::release_held_input() {
     auto sockets = list_server_sockets(diagnostics->get()).value_or(std::vector<SocketEntry>());
     const ProcessScan scan = scan_own_processes();
     std::erase_if(sockets, [&](const auto& entry) { return !scan.sockets.contains(entry.inode); });
-    release_packets(queue.packets, *usage, diagnostics->get(), sockets);
+    release_packets(*queue.network, queue.packets, diagnostics->get(), sockets);
   }
 }
 

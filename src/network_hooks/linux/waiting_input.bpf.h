@@ -30,6 +30,15 @@ static __always_inline int is_shortly_after(__u32 sequence, __u32 earlier_sequen
   return sequence - earlier_sequence - 1 < kMaxWaitingBytes;
 }
 
+// A client that has closed its socket answers the acknowledgement of the first released segment
+// with a reset, which would overtake the others.
+static __always_inline int is_early_reset(const struct Service* service,
+                                          const struct PacketHeader* packet) {
+  if (!(packet->tcp_flags & kTcpReset)) return 0;
+  const __u32* waiting_end = find_waiting_input_end(service, packet);
+  return waiting_end && is_shortly_after(*waiting_end, packet->sequence);
+}
+
 static __noinline void record_waiting_input(const struct Service* service,
                                             const struct PacketHeader* packet) {
   if (packet->protocol != kIpProtocolTcp || !packet->payload_length) return;

@@ -23,7 +23,6 @@ struct {
   __type(key, __u32);
   __array(values, struct EventRing);
 } event_rings SEC(".maps");
-DEFINE_PINNED_MAP(service_servers, BPF_MAP_TYPE_ARRAY, __u32, struct ServerRecord, kServiceIdLimit);
 
 // The IDs of cgroups that find_current_service has found in a service, by their lowest bits.
 static __u64 member_cgroup_ids[kMemberCgroupCount];

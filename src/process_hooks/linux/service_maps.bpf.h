@@ -19,7 +19,8 @@
 
 // From the ID of a service's present cgroup to its service ID.
 DEFINE_PINNED_MAP(service_cgroups, BPF_MAP_TYPE_HASH, __u64, __u32, 2 * kServiceIdLimit);
-// Both are indexed by service ID.
+// These three are indexed by service ID.
+DEFINE_PINNED_MAP(service_servers, BPF_MAP_TYPE_ARRAY, __u32, struct ServerRecord, kServiceIdLimit);
 DEFINE_PINNED_MAP(service_faults, BPF_MAP_TYPE_ARRAY, __u32, struct ServiceFault, kServiceIdLimit);
 DEFINE_PINNED_MAP(service_observers, BPF_MAP_TYPE_ARRAY, __u32, struct ObserverRecord,
                   kServiceIdLimit);

@@ -66,12 +66,15 @@ class SegmentSender {
     };
     header.th_sum = compute_checksum(
         Bytes(reinterpret_cast<const char*>(prefix.data()), sizeof(prefix)) + encode());
+    header.th_sum ^= checksum_error;
     const SocketAddress destination(asio::ip::address_v4::loopback(), 0);
     const Bytes segment = encode();
     ASSERT_EQ(sendto(socket_.get(), segment.data(), segment.size(), 0, destination.data(),
                      destination.size()),
               std::ssize(segment));
   }
+
+  std::uint16_t checksum_error = 0;  // The bits to invert.
 
  private:
   static std::uint16_t compute_checksum(ByteView bytes) {
@@ -284,7 +287,12 @@ class KernelFixture : public GuardFixture {
     EXPECT_EQ(connection.client.receive_until_end(), "<reset>");
   }
 
-  enum class QueueColumn : std::uint8_t { QueueDropCount = 5, SocketDropCount, PacketCount };
+  enum class QueueColumn : std::uint8_t {
+    Length = 2,
+    QueueDropCount = 5,
+    SocketDropCount,
+    PacketCount
+  };
 
   // Of the first queue, since its creation.
   static std::uint64_t read_queue_counter(QueueColumn column) {

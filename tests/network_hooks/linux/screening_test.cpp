@@ -1,3 +1,5 @@
+#include <sys/ioctl.h>
+
 #include <csignal>
 #include <random>
 
@@ -181,10 +183,11 @@ TEST_F(KernelScreening, resets_a_client_whose_exploit_arrives_with_the_handshake
 TEST_F(KernelScreening, stops_an_exploit_however_it_is_segmented) {
   start_screened_service();
   const Bytes stream = "0123456789TRIGGER9876543210";
+  std::deque<TestConnection> connections;
   for (std::uint32_t seed = 0; seed < 30; ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
     std::mt19937 generator(seed);
-    TestConnection connection = open_connection();
+    TestConnection& connection = connections.emplace_back(open_connection());
     const SegmentSender sender(connection.client, kPort);
     std::vector<std::pair<std::uint32_t, std::uint32_t>> segments;
     for (std::uint32_t offset = 0; offset < stream.size(); offset += segments.back().second - 1)
@@ -197,7 +200,20 @@ TEST_F(KernelScreening, stops_an_exploit_however_it_is_segmented) {
       sender.send_segment(offset, payload);
       if (generator() % 2 == 0) get_status();
     }
-    const Bytes received = connection.service.receive_until_end();
+    wait_for_status([&](const auto& status) {
+      return status.counters.blocked_count + status.counters.conflict_count > seed;
+    });
+  }
+  // Each reset waits for a reply to the passed input, so the service reads all connections first.
+  std::deque<Bytes> prefixes;
+  for (TestConnection& connection : connections) {
+    int byte_count = 0;
+    ioctl(connection.service.get_descriptor(), FIONREAD, &byte_count);
+    prefixes.push_back(byte_count > 0 ? connection.service.receive_bytes(byte_count) : "");
+  }
+  for (std::size_t seed = 0; seed < connections.size(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    const Bytes received = prefixes[seed] + connections[seed].service.receive_until_end();
     EXPECT_THAT(received, Not(HasSubstr("TRIGGER")));
     EXPECT_THAT(received, EndsWith("<reset>"));
   }
@@ -346,8 +362,9 @@ TEST_F(KernelScreening, gives_the_same_verdict_wherever_a_packets_buffers_end) {
   start_screened_service();
   run_shell("ip route change local 127.0.0.1 dev lo table local src 127.0.0.1 mtu lock 68");
   const Bytes options(40, IPOPT_NOP);
+  std::deque<TestConnection> connections;
   for (std::size_t offset = 0; offset < 8; ++offset) {
-    TestConnection connection = open_connection();
+    TestConnection& connection = connections.emplace_back(open_connection());
     const SegmentSender sender(connection.client, kPort);
     const int discovery = IP_PMTUDISC_DONT;
     setsockopt(sender.get_descriptor(), IPPROTO_IP, IP_MTU_DISCOVER, &discovery, sizeof(int));
@@ -357,8 +374,10 @@ TEST_F(KernelScreening, gives_the_same_verdict_wherever_a_packets_buffers_end) {
     EXPECT_EQ(connection.service.receive_bytes(request.size()), request);
     EXPECT_FALSE(find_session(request).messages.empty());
     sender.send_segment(request.size(), Bytes(offset, '-') + "TRIGGER\n");
-    EXPECT_EQ(connection.service.receive_until_end(), "<reset>");
+    wait_for_counter(&GuardCounters::blocked_count, offset + 1);
   }
+  for (TestConnection& connection : connections)
+    EXPECT_EQ(connection.service.receive_until_end(), "<reset>");
   // The column ReasmOKs.
   const Bytes statistics = require_value(read_file("/proc/net/snmp"));
   EXPECT_EQ(split_words(split_words(statistics, "\n").at(1), " ").at(15), "16");

@@ -15,9 +15,8 @@ constexpr Duration kMinQueryInterval = milliseconds(10);
 constexpr Duration kIdleQueryInterval = seconds(1);
 constexpr Duration kMaxQueryInterval = seconds(30);
 constexpr Duration kQueryTimeout = seconds(5);
+constexpr Duration kRelayPollInterval = milliseconds(1);
 constexpr Duration kDrainPollInterval = milliseconds(5);
-constexpr Duration kDrainTimeout = seconds(5);
-constexpr Duration kReplyGracePeriod = milliseconds(20);
 constexpr Duration kResetLingerPeriod = seconds(1);
 
 std::uint64_t generate_request_id() {
@@ -41,9 +40,11 @@ void ConnectionTracker::add_packet(QueuedPacket packet) {
   if (phase_ > Phase::Querying) return;
   unqueried_bytes_ += packet.get_header().payload_length;
   // If the socket has input that the stream lacks, a hole is none, and the segment is readable.
+  // TCP ignores what it has already received, such as the garbage byte of a keepalive probe.
   if (!connection_ || !has_socket_ || unqueried_bytes_ > kMaxUnqueriedBytes ||
       connection_->may_have_started_tls() ||
-      connection_->get_stream().is_beyond_hole(packet.get_header().sequence))
+      connection_->get_stream().is_beyond_hole(packet.get_header().sequence) ||
+      connection_->get_stream().may_repeat_received_input(packet.get_header().sequence))
     query_socket();
   query_interval_ = kIdleQueryInterval;
   if (phase_ == Phase::Following) return connection_->add_packet(std::move(packet));
@@ -57,6 +58,7 @@ void ConnectionTracker::add_reset(QueuedPacket packet) {
 }
 
 void ConnectionTracker::add_reply(const CapturedRecord& record) {
+  if (drain_) drain_->record_reply();
   if (!connection_) return;
   connection_->add_reply(record);
   connection_->get_stream().acknowledge(record.header.sequence);
@@ -136,8 +138,15 @@ void ConnectionTracker::handle_outcome(ScreenedConnection::Outcome outcome) {
     abandon_connection();
     return handlers_.on_end();
   }
-  phase_ = connection_->awaits_reply() ? Phase::Draining : Phase::Resetting;
-  drain_deadline_ = get_current_time() + kDrainTimeout;
+  using Expectation = ReplyDrain::Expectation;
+  phase_ = Phase::Draining;
+  drain_start_time_ = get_current_time();
+  Expectation expectation =
+      connection_->awaits_reply() ? Expectation::PossibleReply : Expectation::None;
+  // In a flood, each waiting connection would take one of the service's workers.
+  if (connection_->expects_reply() && !service_.screening.is_flooded(drain_start_time_))
+    expectation = Expectation::Reply;
+  drain_.emplace(expectation, drain_start_time_);
   last_verdict_number_ = relay_.get_last_request_number();
   timer_.start();
   if (!has_full_socket_) rejected_packet_ = connection_->take_held_segment();
@@ -146,20 +155,17 @@ void ConnectionTracker::handle_outcome(ScreenedConnection::Outcome outcome) {
 }
 
 void ConnectionTracker::continue_reset() {
-  if (phase_ == Phase::Resetting) {
-    phase_ = Phase::Reset;
-    send_reset();
-    return timer_.start(kResetLingerPeriod);
+  const TimePoint current_time = get_current_time();
+  if (current_time < drain_start_time_ + service_.settings.hold_timeout && relay_.has_channel()) {
+    if (!relay_.has_handled_request(last_verdict_number_)) return timer_.start(kRelayPollInterval);
+    const std::optional<SocketStatus> socket = relay_.query_socket(location_);
+    const bool is_connected = socket && socket->kind == SocketStatus::Kind::Connection;
+    if (drain_ && !drain_->is_finished(is_connected ? *socket : SocketStatus(), current_time))
+      return timer_.start(kDrainPollInterval);
   }
-  const bool has_unread_input =
-      !relay_.has_handled_request(last_verdict_number_) ||
-      count_unread_tcp_bytes(relay_.get_diagnostics_socket(location_),
-                             get_service_endpoint(location_.flow).data(),
-                             get_client_endpoint(location_.flow).data()) > 0;
-  if (has_unread_input && get_current_time() < drain_deadline_)
-    return timer_.start(kDrainPollInterval);
-  phase_ = Phase::Resetting;
-  timer_.start(kReplyGracePeriod);
+  phase_ = Phase::Reset;
+  send_reset();
+  timer_.start(kResetLingerPeriod);
 }
 
 // The kernel ends a handshake silently. The listener then answers a bare acknowledgement with a

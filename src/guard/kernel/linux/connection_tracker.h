@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "guard/kernel/linux/reply_drain.h"
 #include "guard/kernel/linux/screened_connection.h"
 
 namespace tocsin {
@@ -51,19 +52,16 @@ class ConnectionTracker {
  private:
   enum class Phase : std::uint8_t {
     Following,
-    Querying,   // New packets wait for the socket's state.
-    Draining,   // The service has yet to read the requests before the rejected one.
-    Resetting,  // It may still answer them.
-    Reset,      // The client's remaining packets are dropped.
+    Querying,  // New packets wait for the socket's state.
+    Draining,  // The service has yet to answer the requests before the rejected one.
+    Reset,     // The client's remaining packets are dropped.
   };
 
   void accept_packets_without_input(const ConnectionState& socket);
   void adopt_connection(ConnectionState socket);
   void handle_outcome(ScreenedConnection::Outcome outcome);
   void handle_timeout();
-  [[nodiscard]] bool is_reset_pending() const {
-    return phase_ == Phase::Draining || phase_ == Phase::Resetting;
-  }
+  [[nodiscard]] bool is_reset_pending() const { return phase_ == Phase::Draining; }
   void continue_reset();
   void send_reset();
 
@@ -81,7 +79,8 @@ class ConnectionTracker {
   bool has_socket_ = false;          // At the last query.
   std::size_t unqueried_bytes_ = 0;  // Of input since then.
   Duration query_interval_{};
-  TimePoint drain_deadline_;
+  std::optional<ReplyDrain> drain_;
+  TimePoint drain_start_time_;
   std::uint32_t last_verdict_number_ = 0;
   EventLoop::Timer timer_;
 };

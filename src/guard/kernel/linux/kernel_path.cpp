@@ -10,6 +10,9 @@
 namespace tocsin {
 namespace {
 
+// TCP measures time in these.
+constexpr Duration kMaxClockTick = std::chrono::milliseconds(10);
+
 bool is_bare_syn(const PacketHeader& header) {
   return (header.tcp_flags & kTcpSyn) != 0 && header.payload_length == 0;
 }
@@ -38,8 +41,8 @@ class Attachment {
         reader_(service, ports, rings, relay.get_tls_secrets()),
         holder_(
             service, relay, rings.get_control(),
-            [this](const PacketHeader& header) { return admit_packet(header) == Admission::Hold; },
-            std::bind_front(&Attachment::pass_datagram, this)) {}
+            [this](const QueuedPacket& packet) { return admit_packet(packet) == Admission::Hold; },
+            std::bind_front(&Attachment::pass_input, this)) {}
 
   CaptureReader& get_reader() { return reader_; }
   PacketHolder& get_holder() { return holder_; }
@@ -64,6 +67,8 @@ class Attachment {
 
   void publish_state() {
     bypass_.set_enabled(service_.has_backend());
+    if (service_.backend) stop_time_.reset();
+    if (!service_.backend && !stop_time_) stop_time_ = get_current_time();
     holder_.prepare_release();
     // Without a loader a closed gate drops input, so a starting agent leaves the previous one's
     // lease.
@@ -82,16 +87,32 @@ class Attachment {
   }
 
   void handle_packet(QueuedPacket packet) {
-    const PacketHeader& header = packet.get_header();
-    if ((header.tcp_flags & kTcpReset) != 0) return handle_reset(std::move(packet));
-    const Admission admission = admit_packet(header);
-    if (admission == Admission::Hold) return holder_.hold_input(std::move(packet));
-    if (is_bare_syn(header)) return handle_connection(std::move(packet));
-    const bool is_unscreened = admission == Admission::Serve || has_missed_bypass(packet);
-    if (header.protocol == kIpProtocolUdp && (is_unscreened || holder_.has_datagram_backlog()))
-      return holder_.release_datagram(std::move(packet));
-    if (!is_unscreened) return screen_packet(std::move(packet));
-    admission == Admission::Serve ? packet.accept() : packet.repeat();
+    // A reset waits only behind the input of its own connection.
+    if (packet.is_reset() && !holder_.has_segment(packet.get_header().flow))
+      return pass_input(std::move(packet));
+    if (admit_packet(packet) == Admission::Hold) return holder_.hold_input(std::move(packet));
+    if (packet.is_connection_request()) return handle_connection(std::move(packet));
+    holder_.release_earlier_input(packet);
+    pass_input(std::move(packet));
+  }
+
+  void handle_discarded_datagram(QueuedPacket packet) {
+    packet.has_approval() ? holder_.get_delivery_queue().add_packet(std::move(packet))
+                          : holder_.return_input(std::move(packet));
+  }
+
+  // As the kernel's function of that name. In addition, a service with filters gets no input until
+  // the agent has reported that it runs with them.
+  [[nodiscard]] Admission admit_packet(const PacketHeader& header, bool has_reader) const {
+    if (service_.settings.mode == GuardMode::Observe) return Admission::Serve;
+    const Admission admission = service_.gate.admit_client(
+        service_.settings, get_client_endpoint(header.flow).address(), get_current_time());
+    if (admission == Admission::Hold) return admission;
+    if (!find_screened_listener(header))
+      return admission == Admission::Screen ? Admission::Hold : Admission::Serve;
+    if (is_bare_syn(header) || (admission == Admission::Serve && service_.filters.empty()))
+      return Admission::Serve;
+    return has_reader ? Admission::Screen : Admission::Hold;
   }
 
   void handle_socket_state(const RelayReply& reply) {
@@ -116,11 +137,32 @@ class Attachment {
   }
 
  private:
-  void pass_datagram(QueuedPacket packet) {
-    if (admit_packet(packet.get_header()) == Admission::Serve) return packet.accept();
-    if (!has_missed_bypass(packet)) return screen_packet(std::move(packet));
-    ++service_.counters.unscreened_frame_count;
-    packet.accept();
+  [[nodiscard]] Admission admit_packet(const QueuedPacket& packet) const {
+    return admit_packet(packet.get_header(), service_.has_backend() || is_drained(packet));
+  }
+
+  // Whether the packet is for a connection that a draining service accepted before its stop.
+  [[nodiscard]] bool is_drained(const QueuedPacket& packet) const {
+    if (packet.get_protocol() != Protocol::Tcp || !stop_time_ || !is_service_draining(service_))
+      return false;
+    const std::optional<SocketStatus> socket = relay_.query_socket(packet.get_location());
+    return socket && socket->kind == SocketStatus::Kind::Connection && socket->has_descriptor &&
+           (socket->received_bytes > 0 ||
+            get_current_time() - socket->input_idle_duration < *stop_time_ + kMaxClockTick);
+  }
+
+  // For input that the gate does not hold.
+  void pass_input(QueuedPacket packet) {
+    if (packet.is_reset())
+      return screener_ ? screener_->add_reset(std::move(packet)) : packet.accept();
+    const bool is_datagram = packet.get_protocol() == Protocol::Udp;
+    if (admit_packet(packet.get_header(), /*has_reader=*/true) != Admission::Serve) {
+      if (packet.was_held() || !has_missed_bypass(packet)) return screen_packet(std::move(packet));
+      if (!is_datagram) return packet.repeat();
+      ++service_.counters.unscreened_frame_count;
+    }
+    if (!is_datagram && !packet.is_connection_request()) return packet.accept();
+    holder_.get_delivery_queue().add_packet(std::move(packet));
   }
 
   void screen_packet(QueuedPacket packet) {
@@ -132,9 +174,11 @@ class Attachment {
       if (!service_.screening.get_coverage().is_covered) return;
       ++service_.counters.unscreened_frame_count;
     }
-    if (!screener_) screener_.emplace(service_, relay_, rings_, bypass_);
-    const std::size_t listener_index = find_screened_listener(header).value();
-    screener_->add_packet(std::move(packet), listener_index);
+    const std::optional<std::size_t> listener_index = find_screened_listener(header);
+    // The lease has just expired.
+    if (!listener_index) return holder_.hold_input(std::move(packet));
+    if (!screener_) screener_.emplace(service_, relay_, holder_, rings_, bypass_);
+    screener_->add_packet(std::move(packet), *listener_index);
   }
 
   // Whether the kernel, which has queued the packet, would now let it bypass the guard.
@@ -150,20 +194,12 @@ class Attachment {
   void handle_connection(QueuedPacket packet) {
     const asio::ip::address client = get_client_endpoint(packet.get_header().flow).address();
     if (!service_.screening.must_limit_connections(client, get_current_time()))
-      return holder_.hold_connection(std::move(packet));
+      return holder_.add_connection(std::move(packet));
     const auto start_connection = [this](QueuedPacket request) {
-      admit_packet(request.get_header()) == Admission::Hold
-          ? holder_.hold_input(std::move(request))
-          : holder_.hold_connection(std::move(request));
+      holder_.add_connection(std::move(request));
     };
     admission_queue_.add_connection(
         client, std::make_unique<QueuedConnection>(std::move(packet), start_connection));
-  }
-
-  // It waits only behind the input of its own connection.
-  void handle_reset(QueuedPacket packet) {
-    if (holder_.has_segment(packet.get_header().flow)) return holder_.hold_input(std::move(packet));
-    screener_ ? screener_->add_reset(std::move(packet)) : packet.accept();
   }
 
   [[nodiscard]] std::optional<std::size_t> find_screened_listener(
@@ -174,20 +210,6 @@ class Attachment {
     return index && ports_.has_plain_text(*index) ? index : std::nullopt;
   }
 
-  // As the kernel's function of that name. In addition, a service with filters gets no input until
-  // the agent has reported that it runs with them.
-  [[nodiscard]] Admission admit_packet(const PacketHeader& header) const {
-    if (service_.settings.mode == GuardMode::Observe) return Admission::Serve;
-    const Admission admission = service_.gate.admit_client(
-        service_.settings, get_client_endpoint(header.flow).address(), get_current_time());
-    if (admission == Admission::Hold) return admission;
-    if (!find_screened_listener(header))
-      return admission == Admission::Screen ? Admission::Hold : Admission::Serve;
-    if (is_bare_syn(header) || (admission == Admission::Serve && service_.filters.empty()))
-      return Admission::Serve;
-    return service_.has_backend() ? Admission::Screen : Admission::Hold;
-  }
-
   ServiceContext& service_;
   const PortTable& ports_;
   RelayClient& relay_;
@@ -196,6 +218,7 @@ class Attachment {
   CaptureReader reader_;
   PacketHolder holder_;
   AdmissionQueue admission_queue_{service_};
+  std::optional<TimePoint> stop_time_;  // Since when the service has no back end.
   std::optional<PacketScreener> screener_;
   std::optional<CaptureInspector> inspector_;
 };
@@ -277,22 +300,24 @@ class LinuxKernelPath final : public KernelPath {
 
  private:
   RelayClient::Handlers make_handlers() {
-    return {[this](const CaptureRings& rings) {
-              attachment_.emplace(service_, ports_, relay_, rings);
-              attachment_->get_bypass().set_attackers(attackers_);
-              attachment_->get_bypass().set_known_clients(known_addresses_);
-              attachment_->publish_state();
-            },
-            [this](QueuedPacket packet) { attachment_->handle_packet(std::move(packet)); },
-            [this](QueuedPacket packet) {
-              attachment_->get_holder().release_datagram(std::move(packet));
-            },
-            [this](const RelayReply& reply) { attachment_->handle_socket_state(reply); },
-            [this] { attachment_->get_reader().handle_sample_notification(); },
-            [this] {
-              update_ports();
-              publish_state();
-            }};
+    return {
+        [this](const CaptureRings& rings) {
+          attachment_.emplace(service_, ports_, relay_, rings);
+          attachment_->get_bypass().set_attackers(attackers_);
+          attachment_->get_bypass().set_known_clients(known_addresses_);
+          attachment_->publish_state();
+        },
+        [this](QueuedPacket packet) { attachment_->handle_packet(std::move(packet)); },
+        [this](QueuedPacket packet) { attachment_->handle_discarded_datagram(std::move(packet)); },
+        [this](const RelayReply& reply) { attachment_->handle_socket_state(reply); },
+        [this] { attachment_->get_reader().handle_sample_notification(); },
+        [this] {
+          update_ports();
+          publish_state();
+        },
+        [this](const PacketHeader& header) {
+          return attachment_->admit_packet(header, service_.has_backend()) == Admission::Hold;
+        }};
   }
 
   void update_ports() {

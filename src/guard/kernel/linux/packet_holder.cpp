@@ -1,8 +1,5 @@
 #include "guard/kernel/linux/packet_holder.h"
 
-#include <atomic>
-
-#include "guard/kernel/linux/datagram_pacer.h"
 #include "platform/clock.h"
 
 namespace tocsin {
@@ -11,31 +8,29 @@ namespace {
 using std::chrono::milliseconds;
 using std::chrono::seconds;
 
-// It exceeds TCP's longest retransmission timeout, so a live client always has a copy in the queue.
-constexpr Duration kSegmentTimeout = seconds(150);
 constexpr Duration kExpiryInterval = seconds(1);
 constexpr Duration kActivationInterval = seconds(1);
 constexpr Duration kListenerPollInterval = milliseconds(5);
-// A flood may keep a queue from ever being empty.
-constexpr Duration kMaxRelayDelay = seconds(1);
-// If the guard or the loader fails at an opening, new datagrams wait for it this long at most.
-constexpr Duration kMaxOrderPeriod = seconds(10);
-constexpr std::size_t kOrderedDatagramBytes = 4096;  // An Ethernet frame, with its overhead.
-// A dying process keeps its listener this long after its crash, unless the agent reports its end.
+// The kernel knows the server only once the observer has found it. Another process that dies keeps
+// its listener this long after its crash.
 constexpr Duration kExitDelay = milliseconds(20);
 // A service that the agent reports as running this long after a crash has restarted or survived.
 constexpr Duration kSurvivalPeriod = seconds(1);
+// The rest of a released request follows within this time, and has waited too.
+constexpr Duration kRemainingInputDelay = seconds(1);
 
 }  // namespace
 
 PacketHolder::PacketHolder(ServiceContext& service, RelayClient& relay, ServiceControl& control,
-                           std::function<bool(const PacketHeader&)> must_hold,
-                           std::function<void(QueuedPacket)> pass_datagram)
+                           std::function<bool(const QueuedPacket&)> must_hold,
+                           std::function<void(QueuedPacket)> pass_input)
     : service_(service),
       relay_(relay),
       control_(control),
       must_hold_(std::move(must_hold)),
-      pass_datagram_(std::move(pass_datagram)),
+      pass_input_(std::move(pass_input)),
+      delivery_queue_(service, relay, control,
+                      {must_hold_, std::bind_front(&PacketHolder::return_input, this)}),
       datagram_timer_(service.resources.loop, [this] { release_datagrams(); }),
       connection_timer_(service.resources.loop, [this] { release_connections(); }),
       expiry_timer_(service.resources.loop, [this] { drop_expired_input(); }),
@@ -47,23 +42,40 @@ PacketHolder::~PacketHolder() {
 
 void PacketHolder::hold_input(QueuedPacket packet) {
   ++service_.counters.held_count;
-  activate_service(packet);
-  if (packet.get_protocol() == Protocol::Udp) {
-    datagrams_.push_back(std::move(packet));
-  } else {
-    segment_flows_.insert(packet.get_header().flow);
-    segments_.emplace_back(std::move(packet)).discard_bytes();
-  }
-  start_expiry_timer();
+  store_packet(std::move(packet));
 }
 
-void PacketHolder::release_datagram(QueuedPacket packet) {
-  const auto position = std::ranges::upper_bound(datagrams_, packet.get_arrival_time(), {},
-                                                 &QueuedPacket::get_arrival_time);
-  datagrams_.insert(position, std::move(packet));
-  has_datagram_backlog_ = true;
-  datagram_timer_.start_if_idle();
+void PacketHolder::return_input(QueuedPacket packet) {
+  (packet.get_protocol() == Protocol::Udp ? datagram_timer_ : connection_timer_).start_if_idle();
+  store_packet(std::move(packet));
+}
+
+void PacketHolder::store_packet(QueuedPacket packet) {
+  activate_service(packet);
   start_expiry_timer();
+  packet.mark_held();
+  packet.revoke_approval();
+  if (packet.get_protocol() == Protocol::Udp)
+    return insert_by_arrival(datagrams_, std::move(packet));
+  if (packet.is_connection_request()) return connections_.add_request(std::move(packet));
+  const FlowKey flow = packet.get_header().flow;
+  if (const auto entry = segments_.find(flow); entry != segments_.end())
+    return entry->second.add_segment(std::move(packet));
+  segments_.emplace(flow, HeldSegments(std::move(packet)));
+}
+
+void PacketHolder::add_connection(QueuedPacket packet) {
+  activate_service(packet);
+  start_expiry_timer();
+  connections_.add_request(std::move(packet));
+  connection_timer_.start_if_idle();
+}
+
+void PacketHolder::visit_packets(const std::function<void(const QueuedPacket&)>& visitor) const {
+  for (const auto& [flow, segments] : segments_) visitor(segments.get_first_segment());
+  std::ranges::for_each(datagrams_, visitor);
+  std::ranges::for_each(connections_.get_packets(), visitor);
+  delivery_queue_.visit_packets(visitor);
 }
 
 void PacketHolder::activate_service(const QueuedPacket& packet) {
@@ -76,9 +88,7 @@ void PacketHolder::activate_service(const QueuedPacket& packet) {
 // The service may have been stopping at the previous request.
 void PacketHolder::repeat_activations() {
   activated_ports_.clear();
-  for (const auto* packets : {&segments_, &datagrams_, &connections_}) {
-    for (const QueuedPacket& packet : *packets) activate_service(packet);
-  }
+  visit_packets([this](const QueuedPacket& packet) { activate_service(packet); });
 }
 
 void PacketHolder::start_expiry_timer() {
@@ -86,105 +96,75 @@ void PacketHolder::start_expiry_timer() {
 }
 
 void PacketHolder::prepare_release() {
-  if (has_datagram_backlog_ || !relay_.has_channel() ||
-      std::ranges::all_of(datagrams_, must_hold_, &QueuedPacket::get_header))
-    return;
-  has_datagram_backlog_ = true;
-  store_shared(control_.order_deadline_ns, to_kernel_time(get_current_time() + kMaxOrderPeriod));
-  store_shared(control_.ordered_datagram_count,
-               static_cast<__s64>(relay_.get_spare_bytes() / kOrderedDatagramBytes));
+  if (!std::ranges::all_of(datagrams_, must_hold_)) delivery_queue_.start_ordering(Protocol::Udp);
+  if (!std::ranges::all_of(connections_.get_packets(), must_hold_))
+    delivery_queue_.start_ordering(Protocol::Tcp);
 }
 
 void PacketHolder::release_input() {
-  for (QueuedPacket& packet : std::exchange(segments_, {})) {
-    if (must_hold_(packet.get_header())) {
-      segments_.push_back(std::move(packet));
-    } else {
-      segment_flows_.extract(packet.get_header().flow);
-      packet.repeat();
-    }
+  std::vector<std::pair<TimePoint, FlowKey>> flows;
+  for (const auto& [flow, segments] : segments_) {
+    if (!must_hold_(segments.get_first_segment()))
+      flows.emplace_back(segments.get_start_time(), flow);
   }
-  if (!datagrams_.empty()) datagram_timer_.start_if_idle();
+  std::ranges::sort(flows);
+  for (const auto& [start_time, flow] : flows) release_segments(flow);
+  release_datagrams();
+  release_connections();
   if (!service_.has_backend()) activation_timer_.start_if_idle();
 }
 
-void PacketHolder::release_datagrams() {
-  std::atomic_ref ordered_count(control_.ordered_datagram_count);
-  __s64 expected_count = ordered_count.load();
-  // This reads the queues. The socket's buffer does not show a burst that the loader has yet to
-  // release.
-  const TimePoint current_time = get_current_time();
-  const bool is_confirmed = relay_.confirm_requests(burst_number_);
-  if (!is_confirmed && current_time < burst_time_ + kMaxRelayDelay)
-    return datagram_timer_.start(DatagramPacer::kInterval);
-  const std::size_t held_count = datagrams_.size();
-  has_datagram_backlog_ = !release_burst(current_time);
-  // New datagrams may pass the guard once all earlier ones have reached the service's socket.
-  if (has_datagram_backlog_ ||
-      (expected_count > 0 && (datagrams_.size() != held_count ||
-                              !ordered_count.compare_exchange_strong(expected_count, 0))))
-    datagram_timer_.start(DatagramPacer::kInterval);
+void PacketHolder::release_earlier_input(const QueuedPacket& packet) {
+  if (packet.get_protocol() == Protocol::Tcp) return release_segments(packet.get_header().flow);
+  if (datagram_timer_.is_pending() || (!datagrams_.empty() && !must_hold_(datagrams_.back())))
+    release_datagrams();
 }
 
-bool PacketHolder::release_burst(TimePoint current_time) {
-  std::optional<DatagramPacer> pacer;
-  for (auto packet = datagrams_.begin(); packet != datagrams_.end();) {
-    const PacketHeader& header = packet->get_header();
-    if (must_hold_(header)) {
-      ++packet;
-      continue;
-    }
-    if (!pacer) pacer.emplace(relay_, *packet);
-    if (!pacer->reserve_capacity(header.payload_length)) return false;
-    pass_datagram_(std::move(*packet));
-    packet = datagrams_.erase(packet);
-    burst_time_ = current_time;
-    burst_number_ = relay_.get_last_request_number();
-  }
-  return true;
+void PacketHolder::release_segments(const FlowKey& flow) {
+  auto entry = segments_.extract(flow);
+  if (!entry) return;
+  service_.screening.handle_backlog_release(kRemainingInputDelay);
+  for (QueuedPacket& packet : entry.mapped().take_segments(get_current_time()))
+    pass_input_(std::move(packet));
+}
+
+void PacketHolder::release_datagrams() {
+  datagram_timer_.cancel();
+  for (QueuedPacket& packet : std::exchange(datagrams_, {}))
+    must_hold_(packet) ? insert_by_arrival(datagrams_, std::move(packet))
+                       : pass_input_(std::move(packet));
 }
 
 void PacketHolder::drop_expired_input() {
   const TimePoint current_time = get_current_time();
-  while (!segments_.empty() &&
-         segments_.front().get_arrival_time() + kSegmentTimeout <= current_time) {
-    segment_flows_.extract(segments_.front().get_header().flow);
-    segments_.pop_front();
+  // A client that has closed its socket gives up retransmitting, and these are then the only copy.
+  if (relay_.get_spare_bytes() == 0) {
+    service_.counters.hold_timeout_count += std::erase_if(segments_, [&](const auto& entry) {
+      return entry.second.get_last_arrival_time() + QueuedPacket::kSegmentTimeout <= current_time;
+    });
   }
-  const Duration timeout = service_.settings.hold_timeout;
-  while (!datagrams_.empty() && datagrams_.front().get_arrival_time() + timeout <= current_time) {
-    datagrams_.pop_front();
-    ++service_.counters.hold_timeout_count;
-    ++service_.counters.dropped_datagram_count;
-  }
-  if (!segments_.empty() || !datagrams_.empty()) start_expiry_timer();
+  const auto is_expired = [&](const QueuedPacket& packet) {
+    return packet.is_expired(service_.settings, current_time);
+  };
+  connections_.take_if(is_expired);
+  for (; !datagrams_.empty() && is_expired(datagrams_.front()); datagrams_.pop_front())
+    datagrams_.front().expire(service_.counters);
+  if (!segments_.empty() || !datagrams_.empty() || !connections_.get_packets().empty())
+    start_expiry_timer();
 }
 
-void PacketHolder::hold_connection(QueuedPacket packet) {
-  activate_service(packet);
-  connections_.push_back(std::move(packet));
-  connection_timer_.start_if_idle();
-}
-
-void PacketHolder::handle_service_start() {
-  service_start_time_ = get_current_time();
-  if (!connections_.empty()) connection_timer_.start();
-}
+void PacketHolder::handle_service_start() { service_start_time_ = get_current_time(); }
 
 bool PacketHolder::is_service_listening(const QueuedPacket& packet, TimePoint current_time) const {
   const TimePoint crash_time(Duration(load_shared(control_.counters.crash_time_ns)));
-  if (current_time >
-      std::min(crash_time, packet.get_arrival_time()) + Duration(TOCSIN_MAX_RESTART_NS))
-    return true;
-  if (!service_.has_backend()) return false;
-  // The look-up misses a listener that is bound to an interface.
-  const FlowLocation location = packet.get_location();
   const TimePoint start_time = std::min(crash_time, packet.get_arrival_time());
-  if (current_time < start_time + kSurvivalPeriod &&
-      (current_time < start_time + kExitDelay ||
-       !count_free_backlog_slots(relay_.get_diagnostics_socket(location),
-                                 get_service_endpoint(location.flow).data())))
-    return false;
+  if (current_time > start_time + Duration(TOCSIN_MAX_RESTART_NS)) return true;
+  if (!service_.has_backend()) return false;
+  // The server's listener stays open while its core is dumped and its memory is freed.
+  const TimePoint failure_time(Duration(load_shared(control_.counters.server_failure_time_ns)));
+  if (service_start_time_ < failure_time) return false;
+  if (current_time < start_time + kExitDelay) return false;
+  if (current_time < start_time + kSurvivalPeriod && !relay_.query_receiver(packet)) return false;
   if (service_start_time_ > crash_time || current_time > crash_time + kSurvivalPeriod)
     store_shared(control_.policy.recovery_time_ns, crash_time.time_since_epoch().count());
   return true;
@@ -193,23 +173,21 @@ bool PacketHolder::is_service_listening(const QueuedPacket& packet, TimePoint cu
 void PacketHolder::release_connections() {
   const TimePoint current_time = get_current_time();
   std::set<std::uint16_t> closed_ports;  // The later connections to a port keep their order.
-  for (QueuedPacket& packet : std::exchange(connections_, {})) {
+  const auto may_pass = [&](QueuedPacket& packet) {
+    if (must_hold_(packet)) return false;
     const std::uint16_t port = packet.get_header().flow.service_port;
-    if (!closed_ports.contains(port) && is_service_listening(packet, current_time)) {
-      packet.accept();
-    } else {
-      closed_ports.insert(port);
-      connections_.push_back(std::move(packet));
-    }
-  }
-  if (!connections_.empty()) connection_timer_.start(kListenerPollInterval);
+    if (!closed_ports.contains(port) && is_service_listening(packet, current_time)) return true;
+    closed_ports.insert(port);
+    if (!service_.has_backend()) packet.mark_held();
+    return false;
+  };
+  for (QueuedPacket& packet : connections_.take_if(may_pass)) pass_input_(std::move(packet));
+  if (!closed_ports.empty()) connection_timer_.start(kListenerPollInterval);
 }
 
 std::size_t PacketHolder::count_flows() const {
   std::set<FlowKey> flows;
-  for (const auto* entries : {&segments_, &datagrams_, &connections_}) {
-    for (const QueuedPacket& packet : *entries) flows.insert(packet.get_header().flow);
-  }
+  visit_packets([&](const QueuedPacket& packet) { flows.insert(packet.get_header().flow); });
   return flows.size();
 }
 

@@ -4,48 +4,50 @@
 #include <functional>
 #include <set>
 
-#include "guard/kernel/linux/relay_client.h"
+#include "guard/kernel/linux/delivery_queue.h"
+#include "guard/kernel/linux/held_segments.h"
 
 namespace tocsin {
 
-// Keeps packets in the kernel's queue while the gate is closed or the service restarts. It never
-// reads their payloads: a released segment passes the kernel's match again.
+// Keeps packets in the kernel's queue while the gate is closed or the service restarts. A released
+// packet goes on to screening or to the DeliveryQueue.
 class PacketHolder {
  public:
-  // must_hold tells whether input has to wait now. pass_datagram gets each released one.
+  // must_hold tells whether input has to wait now. pass_input gets each released packet.
   PacketHolder(ServiceContext& service, RelayClient& relay, ServiceControl& control,
-               std::function<bool(const PacketHeader&)> must_hold,
-               std::function<void(QueuedPacket)> pass_datagram);
+               std::function<bool(const QueuedPacket&)> must_hold,
+               std::function<void(QueuedPacket)> pass_input);
   PacketHolder(const PacketHolder&) = delete;
   PacketHolder& operator=(const PacketHolder&) = delete;
   // The datagrams are queued again.
   ~PacketHolder();
 
+  // For a new packet that must wait.
   void hold_input(QueuedPacket packet);
-  // Releases it once it may pass, in the order of arrival and at the pace of the service's socket.
-  void release_datagram(QueuedPacket packet);
-  // Passes the SYN once the crashed service listens again.
-  void hold_connection(QueuedPacket packet);
-  // Call it before the kernel's gate opens. New datagrams are then queued behind the held ones, as
-  // far as there is room for them.
+  // For one that a later stage gives back. It is released soon if it may pass.
+  void return_input(QueuedPacket packet);
+  // Passes the SYN once a crashed service listens again.
+  void add_connection(QueuedPacket packet);
+  // Call it before the kernel's gate opens, and release_input afterwards.
   void prepare_release();
   // Releases the input for which must_hold no longer holds.
   void release_input();
+  // Releases the input that a new packet, which may pass, would overtake.
+  void release_earlier_input(const QueuedPacket& packet);
   void handle_service_start();
 
-  [[nodiscard]] bool has_segment(const FlowKey& flow) const {
-    return segment_flows_.contains(flow);
-  }
-  // Whether a new datagram would overtake some that may pass.
-  [[nodiscard]] bool has_datagram_backlog() const { return has_datagram_backlog_; }
+  [[nodiscard]] DeliveryQueue& get_delivery_queue() { return delivery_queue_; }
+  [[nodiscard]] bool has_segment(const FlowKey& flow) const { return segments_.contains(flow); }
   [[nodiscard]] std::size_t count_flows() const;
 
  private:
+  void store_packet(QueuedPacket packet);
+  void release_segments(const FlowKey& flow);
   void release_datagrams();
-  // Returns false if some must wait for the service's socket.
-  [[nodiscard]] bool release_burst(TimePoint current_time);
   void release_connections();
   [[nodiscard]] bool is_service_listening(const QueuedPacket& packet, TimePoint current_time) const;
+  // Visits one segment of each connection, and every other packet.
+  void visit_packets(const std::function<void(const QueuedPacket&)>& visitor) const;
   void activate_service(const QueuedPacket& packet);
   void repeat_activations();
   void start_expiry_timer();
@@ -54,17 +56,13 @@ class PacketHolder {
   ServiceContext& service_;
   RelayClient& relay_;
   ServiceControl& control_;
-  std::function<bool(const PacketHeader&)> must_hold_;
-  std::function<void(QueuedPacket)> pass_datagram_;
-  // Each is in the order of arrival.
-  std::deque<QueuedPacket> segments_;
-  std::deque<QueuedPacket> datagrams_;
-  std::deque<QueuedPacket> connections_;
-  std::multiset<FlowKey> segment_flows_;  // One for each of segments_.
-  bool has_datagram_backlog_ = false;
+  std::function<bool(const QueuedPacket&)> must_hold_;
+  std::function<void(QueuedPacket)> pass_input_;
+  DeliveryQueue delivery_queue_;
+  std::map<FlowKey, HeldSegments> segments_;
+  std::deque<QueuedPacket> datagrams_;  // In the order of arrival.
+  ConnectionRequests connections_;
   TimePoint service_start_time_;
-  TimePoint burst_time_;            // Of the latest release of datagrams.
-  std::uint32_t burst_number_ = 0;  // Of its last request.
   EventLoop::Timer datagram_timer_;
   EventLoop::Timer connection_timer_;
   EventLoop::Timer expiry_timer_;

@@ -15,10 +15,11 @@ std::pair<Protocol, FlowKey> get_record_key(const CaptureRecord& header) {
 
 }  // namespace
 
-PacketScreener::PacketScreener(ServiceContext& service, RelayClient& relay, CaptureRings rings,
-                               BypassWriter& bypass)
+PacketScreener::PacketScreener(ServiceContext& service, RelayClient& relay, PacketHolder& holder,
+                               CaptureRings rings, BypassWriter& bypass)
     : service_(service),
       relay_(relay),
+      holder_(holder),
       rings_(std::move(rings)),
       bypass_(bypass),
       cursors_(rings_.get_cursors()),
@@ -27,7 +28,7 @@ PacketScreener::PacketScreener(ServiceContext& service, RelayClient& relay, Capt
 
 PacketScreener::~PacketScreener() {
   for (auto& [key, entry] : sessions_)
-    entry.connection ? entry.connection->repeat_packets() : entry.flow->repeat_packets();
+    entry.connection ? entry.connection->repeat_packets() : entry.flow->return_packets();
 }
 
 void PacketScreener::add_packet(QueuedPacket packet, std::size_t listener_index) {
@@ -98,7 +99,8 @@ PacketScreener::Entry& PacketScreener::find_or_create_session(const QueuedPacket
   entry.position = input_order_.insert(input_order_.end(), key);
   const auto on_end = [this, key] { erase_session(key); };
   if (key.first == Protocol::Udp) {
-    entry.flow = std::make_unique<ScreenedFlow>(service_, relay_, listener_index, location, on_end);
+    entry.flow =
+        std::make_unique<ScreenedFlow>(service_, relay_, holder_, listener_index, location, on_end);
   } else {
     entry.connection = std::make_unique<ConnectionTracker>(
         service_, relay_, listener_index, location,

@@ -19,11 +19,11 @@ class PacketScreener {
  public:
   static constexpr std::size_t kMaxStreamBytes = std::size_t{64} << 20;
 
-  PacketScreener(ServiceContext& service, RelayClient& relay, CaptureRings rings,
-                 BypassWriter& bypass);
+  PacketScreener(ServiceContext& service, RelayClient& relay, PacketHolder& holder,
+                 CaptureRings rings, BypassWriter& bypass);
   PacketScreener(const PacketScreener&) = delete;
   PacketScreener& operator=(const PacketScreener&) = delete;
-  // The held packets are queued again.
+  // The segments are queued again, and the datagrams return to the holder.
   ~PacketScreener();
 
   // Requires packet.get_payload().
@@ -63,6 +63,7 @@ class PacketScreener {
 
   ServiceContext& service_;
   RelayClient& relay_;
+  PacketHolder& holder_;
   CaptureRings rings_;
   BypassWriter& bypass_;
   RingCursors cursors_;  // The sessions have been given the records before them.

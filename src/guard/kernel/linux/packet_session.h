@@ -37,10 +37,28 @@ class PacketSession : public ClientSession {
       tls_.emplace(relay.get_tls_secrets(), inspector_, service.counters);
   }
 
+  void record_packet(const QueuedPacket& packet) {
+    if (packet.was_held())
+      last_held_arrival_time_ = std::max(last_held_arrival_time_, packet.get_arrival_time());
+  }
+
+  // Input that has waited for the gate or a restart never skips screening. `oldest_packet` is the
+  // first that awaits its verdict, or null.
+  void report_released_input(const QueuedPacket* oldest_packet) {
+    if (last_held_arrival_time_ == TimePoint()) return;
+    const bool has_released_input =
+        oldest_packet != nullptr && oldest_packet->get_arrival_time() <= last_held_arrival_time_;
+    service_.screening.set_released_input(inspector_.get_session(), has_released_input);
+    if (!has_released_input) last_held_arrival_time_ = {};
+  }
+
   RelayClient& relay_;
   FlowLocation location_;
   std::optional<TlsInput> tls_;
   bool has_server_hello_ = false;  // In what is still treated as plain text.
+
+ private:
+  TimePoint last_held_arrival_time_;
 };
 
 }  // namespace tocsin

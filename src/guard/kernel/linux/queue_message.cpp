@@ -2,14 +2,9 @@
 
 #include <libmnl/libmnl.h>
 #include <netinet/in.h>
-#include <netinet/ip.h>
-#include <netinet/ip6.h>
-#include <netinet/tcp.h>
 
 extern "C" {
 #include <libnetfilter_queue/libnetfilter_queue.h>
-#include <libnetfilter_queue/libnetfilter_queue_ipv4.h>
-#include <libnetfilter_queue/libnetfilter_queue_tcp.h>
 }
 
 #include <array>
@@ -45,6 +40,8 @@ std::optional<QueueMessage> parse_queue_message(ByteView message) {
   result.packet_length = std::max<std::uint32_t>(read_number(attributes[NFQA_CAP_LEN], 0),
                                                  static_cast<std::uint32_t>(result.bytes.size()));
   result.header = parse_input_packet(result.bytes, result.packet_length);
+  result.has_unverified_checksum =
+      (read_number(attributes[NFQA_SKB_INFO], 0) & NFQA_SKB_CSUM_NOTVERIFIED) != 0;
   return result;
 }
 
@@ -64,23 +61,6 @@ std::optional<std::uint32_t> parse_failed_verdict(ByteView message) {
       body.attribute.nla_type != NFQA_VERDICT_HDR)
     return std::nullopt;
   return ntohl(body.verdict.id);
-}
-
-void truncate_segment(Bytes& packet, std::size_t packet_bytes) {
-  const ByteView view = packet;
-  PacketHeader header{};
-  auto* segment =
-      reinterpret_cast<tcphdr*>(&packet[parse_ip_header(read_view_bytes, &view, 1, &header)]);
-  packet.resize(packet_bytes);
-  segment->th_flags &= ~TH_FIN;
-  if (auto* ipv4 = reinterpret_cast<iphdr*>(packet.data()); ipv4->version == IPVERSION) {
-    ipv4->tot_len = htons(packet_bytes);
-    nfq_ip_set_checksum(ipv4);
-    return nfq_tcp_compute_checksum_ipv4(segment, ipv4);
-  }
-  auto* ipv6 = reinterpret_cast<ip6_hdr*>(packet.data());
-  ipv6->ip6_plen = htons(packet_bytes - sizeof(*ipv6));
-  nfq_tcp_compute_checksum_ipv6(segment, ipv6);
 }
 
 std::optional<Bytes> find_packet_tail(const ServiceControl& control, std::uint32_t first_number,

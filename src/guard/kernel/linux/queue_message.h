@@ -14,6 +14,7 @@ struct QueueMessage {
   std::uint32_t packet_length = 0;
   ByteView bytes;                      // The first kQueueCopyBytes of the packet.
   std::optional<PacketHeader> header;  // Absent unless it is a TCP segment or a UDP datagram.
+  bool has_unverified_checksum = false;
 };
 
 // `message` is one netlink message, aligned to 4 bytes. Returns nothing unless it holds a packet.
@@ -21,9 +22,6 @@ struct QueueMessage {
 
 // Returns the packet's ID if `message` says that the queue had no such packet for a verdict.
 [[nodiscard]] std::optional<std::uint32_t> parse_failed_verdict(ByteView message);
-
-// Cuts an IP packet with a TCP segment within its payload, and removes its FIN.
-void truncate_segment(Bytes& packet, std::size_t packet_bytes);
 
 // Returns the bytes that NFQUEUE has cut off the packet, from the entries of ServiceControl::
 // packet_tails since first_number. Returns nothing if they are missing or ambiguous.

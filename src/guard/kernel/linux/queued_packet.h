@@ -1,10 +1,13 @@
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <optional>
 
 #include "common/time.h"
+#include "guard/control/guard_reports.h"
 #include "guard/guard_settings.h"
+#include "guard/kernel/linux/client_clock.h"
 #include "network_hooks/linux/flow_key.h"
 
 namespace tocsin {
@@ -28,6 +31,10 @@ struct PacketCopy {
   TimePoint arrival_time;
   Bytes bytes;                // The whole IP packet, or nothing.
   bool is_discarded = false;  // The kernel no longer has it.
+  bool was_held = false;      // It has waited for the gate or a restart.
+  // The value of screening_generation when it was allowed to pass.
+  std::optional<std::uint64_t> approval_generation{};
+  ClientClock clock{};  // From the earlier copies of a SYN.
 };
 
 enum class PacketVerdict : std::uint8_t { Drop, Accept, AcceptCopy, Repeat };
@@ -35,19 +42,48 @@ enum class PacketVerdict : std::uint8_t { Drop, Accept, AcceptCopy, Repeat };
 // A packet that waits for exactly one verdict. Destruction drops it.
 class QueuedPacket {
  public:
+  // It exceeds TCP's longest retransmission timeout, so a live client always has a newer copy.
+  static constexpr Duration kSegmentTimeout = std::chrono::seconds(150);
+
   QueuedPacket(RelayClient& relay, PacketCopy copy) : state_(new State{relay, std::move(copy)}) {}
 
-  void accept() { send_verdict(PacketVerdict::Accept); }
+  // A segment that has waited gets a current header.
+  void accept();
   // The kernel decides again whether the packet must wait, and then queues it anew.
   void repeat() { send_verdict(PacketVerdict::Repeat); }
   // Accepts a TCP segment without its FIN and without the payload from payload_bytes on.
   // Requires get_payload().
   void accept_prefix(std::size_t payload_bytes);
+  // Drops it, and counts a datagram as lost.
+  void expire(GuardCounters& counters);
 
+  void mark_held() { state_->copy.was_held = true; }
+  // Keeps an earlier approval.
+  void approve(std::uint64_t generation) {
+    if (!has_approval()) state_->copy.approval_generation = generation;
+  }
+  void revoke_approval() { state_->copy.approval_generation.reset(); }
+
+  // These five are for TCP. The last two are for a SYN.
+  [[nodiscard]] bool is_replaceable() const;
+  void sample_clock(ClientClock& clock) const;
+  void set_timestamp(std::uint32_t timestamp);
+  void replace_with(QueuedPacket retransmission);
+  void advance_timestamp(TimePoint current_time);
+
+  [[nodiscard]] bool was_held() const { return state_->copy.was_held; }
+  [[nodiscard]] bool has_approval() const { return state_->copy.approval_generation.has_value(); }
+  [[nodiscard]] bool is_approved_in(std::uint64_t generation) const {
+    return state_->copy.approval_generation == generation;
+  }
+  [[nodiscard]] bool is_expired(const GuardServiceSettings& settings, TimePoint current_time) const;
+  [[nodiscard]] bool is_reset() const { return (get_header().tcp_flags & kTcpReset) != 0; }
+  [[nodiscard]] bool is_connection_request() const {
+    return (get_header().tcp_flags & (kTcpSyn | kTcpAck | kTcpReset)) == kTcpSyn;
+  }
   [[nodiscard]] const PacketHeader& get_header() const { return state_->copy.header; }
-  // Absent if its end is unknown, or after discard_bytes.
+  // Absent if its end is unknown.
   [[nodiscard]] std::optional<ByteView> get_payload() const;
-  void discard_bytes() { Bytes().swap(state_->copy.bytes); }
   [[nodiscard]] TimePoint get_arrival_time() const { return state_->copy.arrival_time; }
   [[nodiscard]] Protocol get_protocol() const {
     return get_header().protocol == kIpProtocolUdp ? Protocol::Udp : Protocol::Tcp;
@@ -72,5 +108,8 @@ class QueuedPacket {
 
   std::unique_ptr<State> state_;
 };
+
+// `packets` is in the order of arrival.
+void insert_by_arrival(std::deque<QueuedPacket>& packets, QueuedPacket packet);
 
 }  // namespace tocsin

@@ -5,10 +5,11 @@
 
 #include <algorithm>
 
+#include "network_hooks/linux/receiver_window.h"
+#include "network_hooks/linux/tcp_segment.h"
 #include "platform/clock.h"
 #include "platform/descriptor_transfer.h"
 #include "platform/random.h"
-#include "platform/socket_queues.h"
 
 namespace tocsin {
 namespace {
@@ -104,6 +105,19 @@ int RelayClient::get_diagnostics_socket(const FlowLocation& location) const {
   return entry == queues_.end() ? -1 : entry->second.diagnostics_socket.get();
 }
 
+std::optional<SocketStatus> RelayClient::query_socket(const FlowLocation& location) const {
+  return query_flow_socket(get_diagnostics_socket(location), location.flow,
+                           location.interface_index);
+}
+
+std::optional<SocketStatus> RelayClient::query_receiver(const QueuedPacket& packet) const {
+  const FlowLocation location = packet.get_location();
+  return query_receiver_status(get_diagnostics_socket(location), packet.get_protocol(),
+                               get_client_endpoint(location.flow).data(),
+                               get_service_endpoint(location.flow).data(),
+                               location.interface_index);
+}
+
 void RelayClient::send_verdict(PacketCopy copy, PacketVerdict verdict) {
   const auto queue = queues_.find(copy.namespace_cookie);
   if (queue == queues_.end() || queue->second.id != copy.queue_id)
@@ -135,7 +149,7 @@ std::size_t RelayClient::estimate_pending_bytes(std::uint16_t port) const {
   std::size_t byte_count = 0;
   for (const auto& [request_number, copy] : unconfirmed_datagrams_) {
     if (copy.header.flow.service_port == port && !is_number_reached(request_number, handled_number))
-      byte_count += estimate_datagram_buffer_bytes(copy.header.payload_length);
+      byte_count += estimate_buffer_bytes(copy.header);
   }
   return byte_count;
 }
@@ -295,6 +309,8 @@ void RelayClient::handle_packet(std::uint64_t namespace_cookie, Queue& queue,
   }
   if (!message.header || !reserve_capacity(*message.header)) {
     ++service_.counters.queue_overflow_count;
+    if (message.header && message.header->protocol == kIpProtocolUdp)
+      ++service_.counters.dropped_datagram_count;
     return channel_.add_request({RelayRequest::Type::Drop, 0, namespace_cookie, message.packet_id});
   }
   PacketCopy copy{namespace_cookie, queue.id,     message.packet_id,   message.interface_index,
@@ -303,6 +319,10 @@ void RelayClient::handle_packet(std::uint64_t namespace_cookie, Queue& queue,
     const auto tail = find_packet_tail(rings_->get_control(), queue.first_tail_number, message);
     copy.bytes = tail ? copy.bytes + *tail : Bytes();
   }
+  // The queue precedes TCP's check, and screening would take a corrupt segment for the real one.
+  if (message.has_unverified_checksum && copy.header.protocol == kIpProtocolTcp &&
+      !copy.bytes.empty() && !TcpSegment(copy.bytes).has_valid_checksum())
+    return send_verdict(std::move(copy), PacketVerdict::Drop);
   handlers_.on_packet(QueuedPacket(*this, std::move(copy)));
 }
 
@@ -326,7 +346,9 @@ void RelayClient::restore_datagram(PacketCopy copy) {
 }
 
 bool RelayClient::reserve_capacity(const PacketHeader& header) {
-  if (queued_bytes_ >= kMaxQueuedBytes) return false;
+  if (queued_bytes_ >= kMaxQueuedBytes &&
+      (queued_bytes_ >= kMaxQueuedBytes + kReservedBytes || handlers_.must_hold(header)))
+    return false;
   std::size_t& client_bytes = client_bytes_[get_client_address(header.flow)];
   if (queued_bytes_ >= kMaxQueuedBytes / 2 && client_bytes >= kMaxQueuedBytes / kClientShareDivisor)
     return false;

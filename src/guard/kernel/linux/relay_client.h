@@ -12,6 +12,7 @@
 #include "guard/kernel/linux/relay_channel.h"
 #include "guard/kernel/linux/tls_secrets.h"
 #include "guard/service_context.h"
+#include "platform/linux/network/socket_status.h"
 
 namespace tocsin {
 
@@ -23,10 +24,12 @@ namespace tocsin {
 // until the kernel has taken the verdict, and otherwise has the loader inject it.
 //
 // Bounds: waiting packets and those copies use at most kMaxQueuedBytes. Beyond half of that, one
-// client address gets a 64th. The excess is dropped.
+// client address gets a 64th. The excess is dropped. Held input leaves kReservedBytes more for the
+// input that may pass.
 class RelayClient {
  public:
   static constexpr std::size_t kMaxQueuedBytes = std::size_t{48} << 20;
+  static constexpr std::size_t kReservedBytes = std::size_t{8} << 20;
 
   struct Handlers {
     std::function<void(const CaptureRings&)> on_memory;  // For each channel, before the others.
@@ -36,6 +39,7 @@ class RelayClient {
     std::function<void(const RelayReply&)> on_connection;
     std::function<void()> on_sample;
     std::function<void()> on_tls_secrets;
+    std::function<bool(const PacketHeader&)> must_hold;
   };
 
   RelayClient(ServiceContext& service, Handlers handlers);
@@ -64,6 +68,10 @@ class RelayClient {
   [[nodiscard]] std::size_t estimate_pending_bytes(std::uint16_t port) const;
   // A sock_diag socket of the flow's namespace, or -1.
   [[nodiscard]] int get_diagnostics_socket(const FlowLocation& location) const;
+  // The TCP connection with those addresses, or else their listener.
+  [[nodiscard]] std::optional<SocketStatus> query_socket(const FlowLocation& location) const;
+  // See query_receiver_status.
+  [[nodiscard]] std::optional<SocketStatus> query_receiver(const QueuedPacket& packet) const;
   [[nodiscard]] TlsSecrets& get_tls_secrets() { return tls_secrets_; }
   [[nodiscard]] bool has_channel() const { return channel_.get_socket().is_valid(); }
   // How much more can wait before any client's packets are dropped.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "guard/kernel/linux/service_policy.h"
 #include "guard/kernel/linux/tls_sessions.h"
 
 namespace tocsin {
@@ -13,6 +14,10 @@ constexpr std::uint32_t kMaxReadPollCount = 5000;
 constexpr std::int64_t kMaxHandshakeBytes = 64 << 10;  // Of the client.
 constexpr Duration kSecretTimeout = std::chrono::seconds(3);
 constexpr Duration kCoveragePollInterval = std::chrono::milliseconds(100);
+
+bool can_service_read(const ServiceContext& service) {
+  return service.has_backend() || is_service_draining(service);
+}
 
 }  // namespace
 
@@ -89,6 +94,7 @@ void ScreenedConnection::add_packet(QueuedPacket packet) {
     held_packets_.emplace(held_packets_.rbegin()->first, std::move(packet));
     return;
   }
+  record_packet(packet);
   const auto [action, release_offset] = stream_.add_segment(
       header.sequence, packet.get_payload().value(), (header.tcp_flags & kTcpFin) != 0);
   if (action == ScreenedStream::Action::Pass) packet.accept();
@@ -120,8 +126,10 @@ void ScreenedConnection::resume_transfer() {
     return on_outcome_(Outcome::Rejected);
   }
   const bool was_end_approved = stream_.has_ended() && has_inspected_end_ && !has_held_packet();
+  report_released_input(has_held_packet() ? &held_packets_.begin()->second : nullptr);
   WaitReason reason = screen_input();
   accept_approved_packets();
+  report_released_input(has_held_packet() ? &held_packets_.begin()->second : nullptr);
   if (tls_ && reason == WaitReason::None) reason = handle_tls_obstacle();
   if (inspector_.get_session().has_rejected_input) {
     accept_approved_prefix();
@@ -141,7 +149,7 @@ ScreenedConnection::WaitReason ScreenedConnection::screen_input() {
   if (tls_) advance_tls_input();
   if (inspector_.get_state() == SessionInspector::State::AwaitsVerdict)
     return WaitReason::Screening;
-  if (has_held_packet() && !service_.has_backend()) return WaitReason::Backend;
+  if (has_held_packet() && !can_service_read(service_)) return WaitReason::Backend;
   if (inspector_.has_approved_frame() && must_await_service_read(current_time)) {
     resume_timer_.start(kReadPollInterval);
     return WaitReason::Backend;
@@ -165,7 +173,7 @@ void ScreenedConnection::send_to_backend(ByteView input) {
 
 // Only execution filters then stop an exploit.
 bool ScreenedConnection::may_pass_unscreened() const {
-  return service_.has_backend() && service_.screening.get_coverage().is_covered &&
+  return can_service_read(service_) && service_.screening.get_coverage().is_covered &&
          service_.gate.admit_client(service_.settings, inspector_.get_session().client.address(),
                                     get_current_time()) == Admission::Serve;
 }

@@ -42,6 +42,12 @@ class ScreenedConnection final : public PacketSession {
   [[nodiscard]] bool awaits_reply() const {
     return !inspector_.get_session().is_answered && !inspector_.get_session().record.empty();
   }
+  [[nodiscard]] bool expects_reply() const {
+    const LoggedSession& session = inspector_.get_session();
+    // A line may be only a part of a request.
+    return awaits_reply() && (service_.screening.expects_reply(session) ||
+                              (session.ends_request && get_listener().framing != Framing::Line));
+  }
 
  private:
   void resume_transfer() override;

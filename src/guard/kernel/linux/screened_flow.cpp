@@ -2,9 +2,11 @@
 
 namespace tocsin {
 
-ScreenedFlow::ScreenedFlow(ServiceContext& service, RelayClient& relay, std::size_t listener_index,
-                           const FlowLocation& location, std::function<void()> on_end)
+ScreenedFlow::ScreenedFlow(ServiceContext& service, RelayClient& relay, PacketHolder& holder,
+                           std::size_t listener_index, const FlowLocation& location,
+                           std::function<void()> on_end)
     : PacketSession(service, relay, listener_index, location),
+      holder_(holder),
       on_end_(std::move(on_end)),
       idle_timer_(service.resources.loop, [this] { check_idle_timeout(); }) {
   idle_timer_.start(service.settings.udp_flow_timeout);
@@ -12,14 +14,15 @@ ScreenedFlow::ScreenedFlow(ServiceContext& service, RelayClient& relay, std::siz
 
 void ScreenedFlow::add_packet(QueuedPacket packet) {
   drop_rejected_packets();
+  record_packet(packet);
   last_input_time_ = get_current_time();
   inspector_.hold_input(packets_.emplace_back(std::move(packet)).get_payload().value());
   resume_timer_.start_if_idle();
 }
 
-void ScreenedFlow::repeat_packets() {
+void ScreenedFlow::return_packets() {
   drop_rejected_packets();
-  for (QueuedPacket& packet : std::exchange(packets_, {})) packet.repeat();
+  for (QueuedPacket& packet : std::exchange(packets_, {})) holder_.return_input(std::move(packet));
 }
 
 void ScreenedFlow::resume_transfer() {
@@ -27,24 +30,27 @@ void ScreenedFlow::resume_transfer() {
   // A new instance of the service has not seen the earlier datagrams.
   if (take_backend_change()) inspector_.restart_history(current_time);
   drop_rejected_packets();
+  report_released_input(packets_.empty() ? nullptr : &packets_.front());
   inspector_.release_frames(current_time);
-  pacer_.reset();
   drop_rejected_packets();
-  const bool is_paced =
-      !packets_.empty() && inspector_.get_state() == SessionInspector::State::Idle;
-  if (is_paced) resume_timer_.start(DatagramPacer::kInterval);
-  set_wait_reason(is_paced ? WaitReason::Backend : get_inspector_wait_reason());
+  if (inspector_.get_state() == SessionInspector::State::NeedsGate) {
+    const std::size_t datagram_count = packets_.size();
+    service_.counters.held_count += datagram_count;
+    return_packets();
+    inspector_.drop_held_datagrams(datagram_count);
+  }
+  report_released_input(packets_.empty() ? nullptr : &packets_.front());
+  set_wait_reason(get_inspector_wait_reason());
 }
 
-bool ScreenedFlow::reserve_capacity(std::size_t datagram_bytes) {
+bool ScreenedFlow::reserve_capacity(std::size_t /*datagram_bytes*/) {
   if (std::exchange(is_first_packet_offered_, true)) packets_.pop_front();
-  if (!pacer_ && packets_.size() > 1) pacer_.emplace(relay_, packets_.front());
-  return !pacer_ || pacer_->reserve_capacity(datagram_bytes);
+  return true;
 }
 
 void ScreenedFlow::send_to_backend(ByteView /*input*/) {
   is_first_packet_offered_ = false;
-  packets_.front().accept();
+  holder_.get_delivery_queue().add_packet(std::move(packets_.front()));
   packets_.pop_front();
 }
 

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "guard/kernel/linux/datagram_pacer.h"
+#include "guard/kernel/linux/packet_holder.h"
 #include "guard/kernel/linux/packet_session.h"
 
 namespace tocsin {
@@ -11,14 +11,15 @@ namespace tocsin {
 class ScreenedFlow final : public PacketSession {
  public:
   // on_end destroys the object.
-  ScreenedFlow(ServiceContext& service, RelayClient& relay, std::size_t listener_index,
-               const FlowLocation& location, std::function<void()> on_end);
+  ScreenedFlow(ServiceContext& service, RelayClient& relay, PacketHolder& holder,
+               std::size_t listener_index, const FlowLocation& location,
+               std::function<void()> on_end);
 
   ~ScreenedFlow() override { service_.counters.dropped_datagram_count += packets_.size(); }
 
   void add_packet(QueuedPacket packet);
-  // Call it before destruction to have the held packets queued again, and not dropped.
-  void repeat_packets();
+  // Call it before destruction to give the packets back to the holder, and not drop them.
+  void return_packets();
   [[nodiscard]] bool has_held_input() const { return inspector_.get_held_frame_count() > 0; }
 
  private:
@@ -31,7 +32,7 @@ class ScreenedFlow final : public PacketSession {
   void check_idle_timeout();
 
   std::deque<QueuedPacket> packets_;  // One for each held frame, after drop_rejected_packets.
-  std::optional<DatagramPacer> pacer_;
+  PacketHolder& holder_;
   bool is_first_packet_offered_ = false;  // The inspector is classifying it, or has blocked it.
   std::function<void()> on_end_;
   TimePoint last_input_time_;

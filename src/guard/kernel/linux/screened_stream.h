@@ -52,6 +52,10 @@ class ScreenedStream {
   [[nodiscard]] bool is_beyond_hole(std::uint32_t sequence) const {
     return to_offset(sequence) > contiguous_end_;
   }
+  // Whether the segment starts at a byte that the socket may have received by now.
+  [[nodiscard]] bool may_repeat_received_input(std::uint32_t sequence) const {
+    return to_offset(sequence) < approved_end_ && acknowledged_end_ < approved_end_;
+  }
   // The length up to the end of the approved input, of a segment that starts at `sequence`. 0 if
   // such a segment would make other input readable.
   [[nodiscard]] std::size_t count_passable_bytes(std::uint32_t sequence) const {

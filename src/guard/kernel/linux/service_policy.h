@@ -11,4 +11,9 @@ namespace tocsin {
 void write_service_policy(const InspectionContext& context, const PortTable& ports,
                           ServicePolicy& policy);
 
+// Whether the service has stopped listening, and its processes still run the reported build.
+[[nodiscard]] inline bool is_service_draining(const InspectionContext& context) {
+  return !context.backend && context.gate.build_flag && context.gate.build_flag->is_set();
+}
+
 }  // namespace tocsin

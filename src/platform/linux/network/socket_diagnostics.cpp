@@ -19,21 +19,6 @@ namespace {
 // The mark is a send buffer size: an unprivileged process can set it, and sock_diag reports it
 // (doubled, as socket(7) describes). The kernel's own sizes are multiples of 4.
 constexpr int kOrphanSendBufferBytes = 100'003;
-constexpr std::uint32_t kLoopbackInterfaceIndex = 1;
-// netinet/tcp.h has these, and conflicts with linux/tcp.h.
-constexpr std::uint8_t kTcpSynSentState = 2;
-constexpr std::uint8_t kTcpSynReceivedState = 3;
-
-// Older kernels send a shorter structure. The fields that are missing are 0.
-template <typename Value>
-Value read_attribute(const DiagnosticsBuffer& reply, int attribute_type) {
-  Value value{};
-  find_diagnostics_attribute(reply.data(), attribute_type)
-      .copy(reinterpret_cast<char*>(&value), sizeof(value));
-  return value;
-}
-
-using MemoryInfo = std::array<std::uint32_t, SK_MEMINFO_VARS>;
 
 // Copies the IP address to address_words and returns the port, both in network byte order.
 std::uint16_t split_address(const sockaddr* address, std::uint32_t* address_words) {
@@ -54,22 +39,26 @@ FileDescriptor open_diagnostics_socket() {
       socket(AF_NETLINK, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_SOCK_DIAG));
 }
 
-bool request_diagnostics(int diagnostics_socket, Protocol protocol, const sockaddr* source,
-                         const sockaddr* destination, DiagnosticsBuffer& reply) {
-  struct {
-    nlmsghdr header;
-    inet_diag_req_v2 body;
-  } request{};
+DiagnosticsRequest make_diagnostics_request(Protocol protocol, std::uint8_t family) {
   const bool is_tcp = protocol == Protocol::Tcp;
+  DiagnosticsRequest request{};
   request.header = {sizeof(request), SOCK_DIAG_BY_FAMILY, NLM_F_REQUEST, 0, 0};
-  request.body.sdiag_family = static_cast<std::uint8_t>(destination->sa_family);
+  request.body.sdiag_family = family;
   request.body.sdiag_protocol = is_tcp ? IPPROTO_TCP : IPPROTO_UDP;
   request.body.idiag_ext =
       (is_tcp ? 1 << (INET_DIAG_INFO - 1) : 0) | 1 << (INET_DIAG_SKMEMINFO - 1);
+  return request;
+}
+
+bool request_diagnostics(int diagnostics_socket, Protocol protocol, const sockaddr* source,
+                         const sockaddr* destination, DiagnosticsBuffer& reply,
+                         std::uint32_t interface_index) {
+  DiagnosticsRequest request =
+      make_diagnostics_request(protocol, static_cast<std::uint8_t>(destination->sa_family));
   inet_diag_sockid& id = request.body.id;
   id.idiag_sport = split_address(source, id.idiag_src);
   id.idiag_dport = split_address(destination, id.idiag_dst);
-  id.idiag_if = kLoopbackInterfaceIndex;  // It also matches a socket without an interface.
+  id.idiag_if = interface_index;
   id.idiag_cookie[0] = id.idiag_cookie[1] = INET_DIAG_NOCOOKIE;
   send(diagnostics_socket, &request, sizeof(request), 0);
 
@@ -96,7 +85,8 @@ std::optional<ReceiveBufferUsage> query_udp_receive_buffer(int diagnostics_socke
   if (!request_diagnostics(diagnostics_socket, Protocol::Udp, source, destination, reply)) {
     return std::nullopt;
   }
-  const auto values = read_attribute<MemoryInfo>(reply, INET_DIAG_SKMEMINFO);
+  const auto values =
+      read_diagnostics_attribute<SocketMemoryInfo>(reply.data(), INET_DIAG_SKMEMINFO);
   if (values[SK_MEMINFO_RCVBUF] == 0) return std::nullopt;
   return ReceiveBufferUsage{values[SK_MEMINFO_RMEM_ALLOC], values[SK_MEMINFO_RCVBUF]};
 }
@@ -136,12 +126,12 @@ std::optional<std::uint64_t> count_orphan_read_bytes(int diagnostics_socket, con
                                                      const sockaddr* client) {
   DiagnosticsBuffer reply{};
   if (!request_diagnostics(diagnostics_socket, Protocol::Tcp, server, client, reply) ||
-      read_attribute<MemoryInfo>(reply, INET_DIAG_SKMEMINFO)[SK_MEMINFO_SNDBUF] !=
-          2 * kOrphanSendBufferBytes) {
+      read_diagnostics_attribute<SocketMemoryInfo>(
+          reply.data(), INET_DIAG_SKMEMINFO)[SK_MEMINFO_SNDBUF] != 2 * kOrphanSendBufferBytes) {
     return std::nullopt;
   }
   const auto* summary = static_cast<const inet_diag_msg*>(NLMSG_DATA(reply.data()));
-  return read_attribute<tcp_info>(reply, INET_DIAG_INFO).tcpi_bytes_received -
+  return read_diagnostics_attribute<tcp_info>(reply.data(), INET_DIAG_INFO).tcpi_bytes_received -
          summary->idiag_rqueue;
 }
 

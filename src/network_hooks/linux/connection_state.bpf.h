@@ -1,0 +1,25 @@
+// Reads what TcpSegment::refresh_header needs of a connection.
+#pragma once
+
+#include "network_hooks/linux/service_lookup.bpf.h"
+
+#pragma clang attribute push(__attribute__((preserve_access_index)), apply_to = record)
+struct tcp_options_received {
+  __u32 ts_recent;
+};
+struct tcp_sock {
+  struct tcp_options_received rx_opt;
+};
+#pragma clang attribute pop
+
+enum { kMaxSequenceDistance = 0x7fffffff };
+
+static __always_inline void describe_acknowledgements(struct bpf_sock* socket,
+                                                      const struct bpf_tcp_sock* connection,
+                                                      struct ConnectionState* state) {
+  state->send_unacknowledged = connection->snd_una;
+  const __u64 byte_count = connection->bytes_acked;
+  state->acknowledged_bytes = byte_count < kMaxSequenceDistance ? byte_count : kMaxSequenceDistance;
+  const struct tcp_sock* kernel_socket = bpf_skc_to_tcp_sock(socket);
+  if (kernel_socket) state->recent_timestamp = kernel_socket->rx_opt.ts_recent;
+}
