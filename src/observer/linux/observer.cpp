@@ -121,6 +121,7 @@ class Observer {
     std::shared_ptr<const BuildTracker::Build> build;
     int process_id = 0;
     std::vector<std::string> port_warnings;
+    TimePoint start_time;
 
     bool operator==(const Report&) const = default;
   };
@@ -211,6 +212,7 @@ class Observer {
 
   void scan_service() {
     const Duration initial_cpu_time = read_process_cpu_time(0);
+    start_time_ = ring_->read_start_time();
     if (const Result<> found = is_systemd_server_ ? follow_socket_unit() : follow_server(); !found)
       report_stop(found.error().message);
     const Duration cost = read_process_cpu_time(0) - initial_cpu_time;
@@ -242,6 +244,8 @@ class Observer {
     }
     const std::vector<ServiceProcess> processes = sample_processes(options_.cgroup_directory);
     has_process_ = !processes.empty();
+    has_server_family_ =
+        std::ranges::count(processes, last_family_, &ServiceProcess::arguments_address) != 0;
     if (!has_process_) {
       check_missed_runs();
       return is_systemd_server_ ? follow_socket_unit() : make_error("the service has no process");
@@ -270,11 +274,20 @@ class Observer {
       listen_time_ = get_current_time();
     }
     last_server_id_ = process.process_id;
+    last_family_ = family;
     if (std::exchange(server_->process_id, process.process_id) != process.process_id) {
       server_->pidfd =
           FileDescriptor(static_cast<int>(syscall(SYS_pidfd_open, process.process_id, 0)));
       predecessor_ = {server_->launch, getsid(process.process_id)};
       ring_->set_server(process.process_id);
+      // Until now its own helpers counted as starts.
+      const TimePoint start_time = ring_->read_start_time();
+      if (server_->pidfd.is_valid() &&
+          !wait_until_readable(server_->pidfd.get(), Duration::zero())) {
+        start_time_ = start_time;
+      } else {
+        ring_->record_server_end();
+      }
     }
     ServerSnapshot snapshot{process.process_id, process.start_time, server_->launch};
     for (const auto& [protocol, endpoint, task_id] : sockets)
@@ -298,6 +311,7 @@ class Observer {
     TOCSIN_ASSIGN_OR_RETURN(snapshot, describe_activated_server(options_.unit, settings_.value()));
     const Cause cause = server_ ? Cause::RestartAfterCrash : Cause::Start;
     if (!server_) listen_time_ = get_current_time();
+    if (!server_) ring_->set_server(0);  // The run for each client is no new start.
     server_ = Server{};
     snapshot.start_time = listen_time_;
     activated_programs_ = snapshot.listed_files;
@@ -309,7 +323,7 @@ class Observer {
                     std::vector<std::string> port_warnings = {}) {
     builds_.follow_server(snapshot, cause);
     if (const auto build = builds_.get_build()) {
-      report_server({build, snapshot.process_id, std::move(port_warnings)});
+      report_server({build, snapshot.process_id, std::move(port_warnings), start_time_});
       return;
     }
     if (cause >= Cause::RestartAfterCrash) build_flag_.suspend();
@@ -326,14 +340,16 @@ class Observer {
     agent_.report_event(RunningService{
         report.build->build_id, report.build->spec, report.build->listeners.front().backend,
         report.process_id, build_flag, report.build->listeners, report.build->unprotected_ports,
-        TOCSIN_VERSION, tls_probes_.follow_build(report.build->spec), report.port_warnings});
+        TOCSIN_VERSION, tls_probes_.follow_build(report.build->spec), report.port_warnings,
+        report.start_time});
   }
 
   void report_stop(const std::string& reason) {
     server_.reset();
     predecessor_.record_exit();
     filters_->get_exec_check().expect_start();
-    build_flag_.clear();
+    // A service that has closed its listeners to drain still gets the input of its connections.
+    if (!std::exchange(has_server_family_, false)) build_flag_.clear();
     report_stop_reason(reason);
   }
 
@@ -363,14 +379,17 @@ class Observer {
   bool is_detached_ = false;
   bool has_recorded_ = false;             // Since the latest scan.
   bool has_process_ = false;              // At the latest scan.
+  bool has_server_family_ = false;        // One of those processes was in last_family_.
   bool had_tcp_listener_ = false;         // When the service last listened.
   bool has_reported_ = false;             // Any server.
   std::set<std::string> missed_run_ids_;  // Since the latest failure. Used until has_reported_.
   std::uint64_t lost_event_count_ = 0;
+  std::uint64_t last_family_ = 0;  // The arguments_address of the latest server.
   int crashed_process_id_ = 0;
   TimePoint failure_time_;   // Of the latest crash, failed exit, or hit that ended a process.
   int last_server_id_ = 0;   // Also after its end.
   TimePoint listen_time_;    // When the latest server was found.
+  TimePoint start_time_;     // See RunningService. The latest scan has seen that start's result.
   TimePoint activity_time_;  // Of the latest reason for a scan.
   TimePoint scan_time_;
   TimePoint earliest_scan_time_;
