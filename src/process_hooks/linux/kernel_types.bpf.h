@@ -52,11 +52,11 @@ typedef struct {
 struct sigpending {
   sigset_t signal;
 };
-struct signal_struct {
+struct signal_struct___threads {
   int nr_threads;
 };
 struct task_struct {
-  struct signal_struct* signal;
+  struct signal_struct___threads* signal;
   struct sigpending pending;
   __u64 start_boottime;
   struct mm_struct* mm;

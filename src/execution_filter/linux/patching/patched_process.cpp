@@ -373,6 +373,7 @@ bool PatchedProcess::install_plans(Mapper& mapper, const std::vector<MappedPlan>
                                    const FailureHandler& handle_failure) {
   const std::uint64_t previous_runtime_address = runtime_address_;
   std::vector<Result<Patches>> patches_by_plan;
+  patches_by_plan.reserve(plans.size());
   for (const auto& plan : plans) patches_by_plan.push_back(queue_plan(mapper, plan));
   const Result<bool> is_loaded = mapper.load_queued_code();
   if (!is_loaded.value_or(false)) {
