@@ -9,8 +9,10 @@
 
 namespace tocsin {
 
+struct ReceiveQueueTable;
+
 // A flag in shared memory, which other processes read without a system call. It starts set, and
-// only the object that created it can change it.
+// on Linux only the object that created it can change it.
 class SharedFlag {
  public:
   [[nodiscard]] static Result<std::shared_ptr<SharedFlag>> create();
@@ -34,6 +36,8 @@ class SharedFlag {
   // Clears the flag as the kernel does after set_until_exit.
   void mark_owner_ended() { value_->store(kOwnerEndedBit); }
   [[nodiscard]] bool has_owner_ended() const { return (value_->load() & kOwnerEndedBit) != 0; }
+  // It follows the flag in the same memory, and every holder may write it. Null on Linux.
+  [[nodiscard]] ReceiveQueueTable* get_queue_table() const { return queue_table_; }
   [[nodiscard]] const std::shared_ptr<const FileDescriptor>& get_descriptor() const {
     return descriptor_;
   }
@@ -50,6 +54,7 @@ class SharedFlag {
 
   std::shared_ptr<const FileDescriptor> descriptor_;
   std::atomic<std::uint32_t>* value_;
+  ReceiveQueueTable* queue_table_ = nullptr;
 };
 
 }  // namespace tocsin

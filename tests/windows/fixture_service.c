@@ -79,6 +79,7 @@ OWN_FRAME static int answer_request(const char* request, size_t length, char* re
   if (*request == 'C') overwrite_code(data, length);
   if (*request == 'S') result = run_command(data, length);
   if (*request == 'N') result = *(volatile long*)(size_t)atoi(data);
+  if (*request == 'W') Sleep(atoi(data));
   InterlockedIncrement(&request_count);
   return sprintf(reply, "%ld\n", *request == '#' ? request_count : result);
 }

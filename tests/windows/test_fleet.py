@@ -11,7 +11,7 @@ from tests.system.joined_fleet import JoinedFleet, sign_policy
 from tests.system.test_console import send_request
 from tests.system.test_fleet_test import run_fleet_test
 from tests.system.test_policy import get_settings, wait_for_policy
-from tests.windows.test_main_job import make_trigger, start_services
+from tests.windows.test_main_job import SERVICE, make_trigger, start_services
 from tests.windows.wine import WINDOWS_DIRECTORY, WineHost, convert_arguments, exchange
 
 
@@ -44,6 +44,32 @@ def test_cut_off_host_holds_input_and_screens_it_under_a_policy(cluster):
     assert exchange(host, make_trigger("R", 0)) == b""
     assert exchange(host, b"#\n") == b"2\n"
     host.wait_for_filter_count()
+
+
+def test_slow_service_gets_every_held_datagram(cluster):
+    host, _, linux_peer = cluster.hosts
+    command = [SERVICE, "{port}", "udp"]
+    host.add_service(
+        name="fixture", listen=host.listen, protocol="udp", command=command, hold_timeout="10m"
+    )
+    host.start()
+    wait_for_gate(host, "holding")
+    host.wait_for_status(lambda status: status["services"][0]["running"])
+    batch_count, batch_size = 40, 25
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as client:
+        client.connect(("127.0.0.1", host.port))
+        for index in range(batch_count):
+            for _ in range(batch_size):
+                client.send(b"W2" + b" " * 900 + b"\n")
+            sent_count = (index + 1) * batch_size
+            wait_until(lambda: host.get_service_status()["guard"]["held_count"] == sent_count)
+        # It is held behind the others, and its reply is the number of requests.
+        client.send(b"#\n")
+        linux_peer.start()
+        client.settimeout(TIMEOUT_SECONDS)
+        while (reply := client.recv(16)) == b"0\n":
+            pass
+    assert int(reply) == batch_count * batch_size + 1
 
 
 def test_fleet_test_and_console_run_on_a_windows_host(cluster):

@@ -68,6 +68,7 @@ void UdpFlow::resume_transfer() {
   const ReleaseBatch& batch = batch_.emplace(ReleaseBatch{});
   inspector_.release_frames(last_activity_time_);
   const bool has_progressed = batch.reserved_bytes > 0;
+  if (auto* entry = find_queue_entry()) entry->sent_bytes += batch.reserved_bytes;
   if (has_progressed || !batch.is_full) release_entry_.leave_queue();
   if (batch.is_full)
     release_entry_.wait_in_queue(has_progressed ? Duration() : kReleasePollInterval);
@@ -75,13 +76,23 @@ void UdpFlow::resume_transfer() {
   update_wait();
 }
 
+ReceiveQueueTable::Entry* UdpFlow::find_queue_entry() const {
+  const auto& flag = service_.gate.build_flag;
+  ReceiveQueueTable* table = flag ? flag->get_queue_table() : nullptr;
+  return table != nullptr && backend_address_ ? table->find_entry(backend_address_->port())
+                                              : nullptr;
+}
+
 bool UdpFlow::reserve_capacity(std::size_t datagram_bytes) {
   if (!batch_) return true;
   auto& [service_buffer, reserved_bytes, is_full] = *batch_;
   if (reserved_bytes == 0 && open_backend() && backend_address_) {
-    service_buffer = query_udp_receive_buffer(service_.diagnostics_socket.get(),
-                                              get_local_address(backend_.get_descriptor()).data(),
-                                              unmap_address(*backend_address_).data());
+    const auto* entry = find_queue_entry();
+    service_buffer = entry != nullptr ? entry->get_usage()
+                                      : query_udp_receive_buffer(
+                                            service_.diagnostics_socket.get(),
+                                            get_local_address(backend_.get_descriptor()).data(),
+                                            unmap_address(*backend_address_).data());
   }
   const std::size_t required_bytes = estimate_datagram_buffer_bytes(datagram_bytes);
   is_full = reserved_bytes >= kMaxReleaseBatchBytes;

@@ -8,6 +8,7 @@
 #include "guard/proxy/release_queue.h"
 #include "guard/proxy/udp_side_port.h"
 #include "platform/datagram_batch.h"
+#include "platform/receive_queue_table.h"
 #include "platform/socket_queues.h"
 
 namespace tocsin {
@@ -52,6 +53,7 @@ class UdpFlow final : public ClientSession {
   std::optional<Duration> drop_expired_input() override;
   bool reserve_capacity(std::size_t datagram_bytes) override;
 
+  [[nodiscard]] ReceiveQueueTable::Entry* find_queue_entry() const;
   [[nodiscard]] Result<> open_backend();
   void update_backend_address();
   void record_activity();

@@ -180,7 +180,8 @@ class ServiceHost {
                         .environment = spec.environment,
                         .working_directory = spec.working_directory,
                         .backend = service.backend,
-                        .routes = service.routes};
+                        .routes = service.routes,
+                        .datagram_ports = server_->get_datagram_ports()};
     for (const auto& [path, file] : spec.code_files) server.code_digests[path] = file.digest;
     send_event(server);
   }

@@ -55,7 +55,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ExecutionFilterHit, bug_id, action, process_i
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostFilterReport, update_id, failures)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostFilterUpdate, update_id, filters)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostedServer, process_id, is_main_process, arguments,
-                                   environment, working_directory, code_digests, backend, routes)
+                                   environment, working_directory, code_digests, backend, routes,
+                                   datagram_ports)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostedStop, reason, is_final, has_crashed)
 
 void to_json(json& value, const ServiceCrash& crash) {
@@ -121,6 +122,7 @@ bool is_valid(const HostedServer& server) {
   };
   return !server.arguments.empty() && is_drive_path(server.arguments.front()) &&
          is_drive_path(server.working_directory) && server.routes.size() <= kMaxBackendRouteCount &&
+         server.datagram_ports.size() <= kMaxBackendRouteCount &&
          std::ranges::all_of(server.routes, is_valid_route) &&
          std::ranges::all_of(server.code_digests,
                              [](const auto& entry) { return is_drive_path(entry.first); });

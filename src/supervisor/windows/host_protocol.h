@@ -3,6 +3,7 @@
 #include <variant>
 
 #include "execution_filter/execution_filter.h"
+#include "sandbox/windows/debug/service_hooks.h"
 #include "sandbox/windows/spec/replica_spec.h"
 #include "supervisor/events.h"
 
@@ -28,6 +29,7 @@ struct HostedServer {
   std::map<std::string, Digest> code_digests;  // By path.
   Endpoint backend;
   std::vector<BackendRoute> routes;
+  DatagramPorts datagram_ports;
 };
 struct HostFilterReport {
   std::uint64_t update_id = 0;

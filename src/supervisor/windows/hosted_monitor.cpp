@@ -11,6 +11,7 @@
 #include "sandbox/windows/replay/service_dispatcher.h"
 #include "supervisor/windows/host_command.h"
 #include "supervisor/windows/host_protocol.h"
+#include "supervisor/windows/receive_queue_monitor.h"
 #include "supervisor/windows/windows_service.h"
 
 namespace tocsin {
@@ -209,9 +210,11 @@ class HostedMonitor final : public ServiceMonitor {
   void report_server() {
     if (!server_) return;
     apply_replica_settings(spec_, settings_.replica, settings_.private_paths);
-    call_if_set(handlers_.on_ready,
-                RunningService{compute_build_id(spec_), spec_, server_->backend,
-                               server_->process_id, /*build_flag=*/nullptr, server_->routes});
+    call_if_set(
+        handlers_.on_ready,
+        RunningService{compute_build_id(spec_), spec_, server_->backend, server_->process_id,
+                       queue_monitor_.watch_sockets(server_->process_id, server_->datagram_ports),
+                       server_->routes});
   }
 
   void handle_message(ByteView payload) {
@@ -275,6 +278,7 @@ class HostedMonitor final : public ServiceMonitor {
   HostFilterReport report_;
   std::optional<HostedServer> server_;
   ReplicaSpec spec_;
+  ReceiveQueueMonitor queue_monitor_;
   Duration retry_delay_{};
   bool is_enforced_ = false;
   bool is_killed_ = false;

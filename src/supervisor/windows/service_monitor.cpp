@@ -8,6 +8,7 @@
 #include "platform/windows/network/winsock.h"
 #include "supervisor/windows/background_stop.h"
 #include "supervisor/windows/hosted_monitor.h"
+#include "supervisor/windows/receive_queue_monitor.h"
 #include "supervisor/windows/service_run.h"
 
 namespace tocsin {
@@ -154,7 +155,10 @@ class DebuggingMonitor final : public ServiceMonitor {
   void handle_event(const BuildChange& /*change*/) {
     if (!is_ready_) return;
     failures_ = run_->get_filter_failures();
-    call_if_set(handlers_.on_ready, run_->describe_service());
+    RunningService service = run_->describe_service();
+    service.build_flag =
+        queue_monitor_.watch_sockets(service.process_id, run_->get_datagram_ports());
+    call_if_set(handlers_.on_ready, service);
   }
   void handle_event(const ServiceCrash& crash) const { call_if_set(handlers_.on_crash, crash); }
   void handle_event(const ServiceExec& exec) const { call_if_set(handlers_.on_exec, exec); }
@@ -200,6 +204,7 @@ class DebuggingMonitor final : public ServiceMonitor {
   std::shared_ptr<EventLink> link_ = std::make_shared<EventLink>(*this);
   std::shared_ptr<ServiceRun> run_;
   std::weak_ptr<ServiceRun> stopping_run_;
+  ReceiveQueueMonitor queue_monitor_;
   TimePoint start_time_;
   std::optional<TimePoint> settle_deadline_;
   Duration retry_delay_{};

@@ -113,6 +113,11 @@ RunningService ServiceRun::describe_service() {
           /*build_flag=*/nullptr,        hooks_.list_routes()};
 }
 
+DatagramPorts ServiceRun::get_datagram_ports() {
+  const auto lock = debugger_.lock_state();
+  return hooks_.get_datagram_ports();
+}
+
 void ServiceRun::update_replica_settings(const SupervisorSettings& settings) {
   const auto lock = debugger_.lock_state();
   apply_replica_settings(spec_, settings.replica, settings.private_paths);

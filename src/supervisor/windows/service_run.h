@@ -42,6 +42,7 @@ class ServiceRun final : private Debugger::Observer {
   [[nodiscard]] bool is_idle();
   // Requires an open port. From then on the service counts as ready.
   [[nodiscard]] RunningService describe_service();
+  [[nodiscard]] DatagramPorts get_datagram_ports();
   void update_replica_settings(const SupervisorSettings& settings);
   void set_filters(const ExecutionFilterSet& filters);
   [[nodiscard]] std::map<BugId, std::string> get_filter_failures();

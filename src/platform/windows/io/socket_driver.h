@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "platform/windows/win32.h"
 
 // The poll request of AFD, the driver under Winsock.
@@ -30,6 +32,27 @@ struct PollRequest {
   return adopt_handle(CreateFileW(LR"(\\.\GLOBALROOT\Device\Afd\Tocsin)", SYNCHRONIZE,
                                   FILE_SHARE_READ | FILE_SHARE_WRITE, nullptr, OPEN_EXISTING, flags,
                                   nullptr));
+}
+
+// The input events of `handle`, which belongs to `process`. 0 unless it is a socket, and absent
+// unless it is open. `driver` must be synchronous.
+[[nodiscard]] inline std::optional<ULONG> poll_remote_socket(const FileDescriptor& driver,
+                                                             HANDLE process,
+                                                             std::uintptr_t handle) {
+  HANDLE copy = nullptr;
+  if (!DuplicateHandle(process, reinterpret_cast<HANDLE>(handle), GetCurrentProcess(), &copy, 0,
+                       FALSE, DUPLICATE_SAME_ACCESS))
+    return std::nullopt;
+  const FileDescriptor socket = adopt_handle(copy);
+  PollRequest request{.timeout = 0,
+                      .socket = static_cast<SOCKET>(socket.get()),
+                      .events = kReceiveEvent | kAcceptEvent | kDisconnectEvent};
+  DWORD length = 0;
+  return DeviceIoControl(to_handle(driver), kAfdPollControlCode, &request, sizeof(request),
+                         &request, sizeof(request), &length, nullptr) &&
+                 request.socket_count == 1
+             ? request.events
+             : 0;
 }
 
 }  // namespace tocsin

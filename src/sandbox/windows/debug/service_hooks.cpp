@@ -159,7 +159,7 @@ void ServiceHooks::handle_bind(StoppedThread& thread) {
       .backend = to_endpoint(unmap_address(address)),
       .protocol = mapping->protocol,
       .is_dual_stack = requested_address == asio::ip::address_v6::any() && !is_ipv6_only};
-  bound_sockets_[thread.registers.Rcx] = {*mapping, route, thread.id};
+  bound_sockets_[thread.registers.Rcx] = {*mapping, route, thread.id, thread.registers.Rcx};
   if (mapping->protocol == Protocol::Udp) handle_listen(thread);
 }
 
@@ -187,8 +187,14 @@ void ServiceHooks::handle_listen(const StoppedThread& thread) {
     endpoints_[index] = (routes.empty() ? socket.route : routes.front()).backend;
   }
   const std::vector<BackendRoute> previous_routes = std::exchange(reported_routes_, list_routes());
+  const DatagramPorts previous_ports = std::exchange(datagram_ports_, {});
+  for (const BoundSocket& other : sockets_) {
+    if (other.route.protocol == Protocol::Udp && !other.route.is_closed)
+      datagram_ports_[other.handle] = other.route.backend.port;
+  }
   if (on_route_change_ &&
-      (reported_routes_ != previous_routes || get_endpoint() != previous_endpoint))
+      (reported_routes_ != previous_routes || get_endpoint() != previous_endpoint ||
+       datagram_ports_ != previous_ports))
     on_route_change_();
 }
 

@@ -12,6 +12,9 @@
 
 namespace tocsin {
 
+// The private port of each guarded UDP socket, by its handle in the service's process.
+using DatagramPorts = std::map<std::uint64_t, std::uint16_t>;
+
 // The breakpoints in system libraries that a live service and its replicas have in common. They
 // move its sockets to the private ports on loopback, and report its attempts to create a process.
 class ServiceHooks {
@@ -40,12 +43,14 @@ class ServiceHooks {
   // Those of each port that has a listening socket at another private address than the guard's
   // default.
   [[nodiscard]] std::vector<BackendRoute> list_routes() const;
+  [[nodiscard]] const DatagramPorts& get_datagram_ports() const { return datagram_ports_; }
 
  private:
   struct BoundSocket {
     PortMapping mapping;
     BackendRoute route;
     DWORD thread_id = 0;  // Of the call to bind.
+    std::uint64_t handle = 0;
   };
 
   struct AddressAssignment {
@@ -77,6 +82,7 @@ class ServiceHooks {
   // Those that have listened. A closed one keeps its position, in case it is opened again.
   std::vector<BoundSocket> sockets_;
   std::vector<BackendRoute> reported_routes_;
+  DatagramPorts datagram_ports_;
   std::vector<std::optional<Endpoint>> endpoints_;  // By listener_index.
   std::uint64_t getsockopt_address_ = 0;
   std::uint64_t setsockopt_address_ = 0;

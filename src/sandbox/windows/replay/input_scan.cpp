@@ -12,19 +12,6 @@ constexpr std::uintptr_t kHandleStep = 4;
 constexpr std::uintptr_t kMaxHandleGap = 64 * kHandleStep;
 constexpr std::uintptr_t kMaxHandle = 4096 * kHandleStep;
 
-// Returns 0 unless `handle` is a socket.
-ULONG poll_socket(const FileDescriptor& driver, const FileDescriptor& handle) {
-  PollRequest request{.timeout = 0,
-                      .socket = static_cast<SOCKET>(handle.get()),
-                      .events = kReceiveEvent | kAcceptEvent | kDisconnectEvent};
-  DWORD length = 0;
-  return DeviceIoControl(to_handle(driver), kAfdPollControlCode, &request, sizeof(request),
-                         &request, sizeof(request), &length, nullptr) &&
-                 request.socket_count == 1
-             ? request.events
-             : 0;
-}
-
 }  // namespace
 
 UnreadInput InputScanner::scan_sockets(HANDLE process) {
@@ -34,14 +21,11 @@ UnreadInput InputScanner::scan_sockets(HANDLE process) {
   ULONG unread_events = 0;
   for (std::uintptr_t value = kHandleStep, last_value = 0;
        value <= std::min(last_value + kMaxHandleGap, kMaxHandle); value += kHandleStep) {
-    HANDLE copy = nullptr;
-    if (!DuplicateHandle(process, reinterpret_cast<HANDLE>(value), GetCurrentProcess(), &copy, 0,
-                         FALSE, DUPLICATE_SAME_ACCESS))
-      continue;
+    const std::optional<ULONG> socket_events = poll_remote_socket(driver_, process, value);
+    if (!socket_events) continue;
     last_value = value;
-    const ULONG socket_events = poll_socket(driver_, adopt_handle(copy));
     for (const ULONG flag : {kReceiveEvent, kAcceptEvent, kDisconnectEvent}) {
-      if ((socket_events & flag) == 0) continue;
+      if ((*socket_events & flag) == 0) continue;
       const auto previous = previous_events.find({value, flag});
       Event& event = events_[{value, flag}] =
           previous == previous_events.end() ? Event{current_time} : previous->second;
