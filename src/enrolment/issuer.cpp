@@ -91,7 +91,17 @@ void Issuer::follow_foreign_roster(const Roster& roster) {
     Registration& entry = item->second;
     const bool is_unreviewed =
         entry.revision == 0 || (is_next_version && entry.revision > grant.reviewed_revision);
-    if (const std::optional<HostIndex> index = roster.find_host(item->first)) {
+    const std::optional<HostIndex> index = roster.find_host(item->first);
+    if (entry.state == HostState::Removed) {
+      // A removal that the roster's author has not seen is repeated. Otherwise the roster decides.
+      const bool is_repeated = index && is_unreviewed && grant.allows_site(entry.host.site);
+      if (is_repeated) entry.revision = 0;
+      const bool is_kept =
+          is_repeated || (!index && roster.get_version() == registry_.roster_version);
+      item = is_kept ? std::next(item) : registry_.hosts.erase(item);
+      continue;
+    }
+    if (index) {
       entry.host = end_probation(roster.get_host(*index));
       entry.revision = 1;
       if (entry.state == HostState::Expired) entry.state = HostState::Active;
@@ -113,8 +123,7 @@ void Issuer::index_registry() {
   keys_by_name_.clear();
   keys_by_address_.clear();
   std::vector<Registration*> waiting_entries;
-  for (auto item = registry_.hosts.begin(); item != registry_.hosts.end();) {
-    auto& [key, entry] = *item;
+  for (auto& [key, entry] : registry_.hosts) {
     const std::optional<HostIndex> index = roster_->find_host(key);
     if (entry.state == HostState::Active && index) {
       keys_by_name_[entry.host.name] = key;
@@ -125,7 +134,6 @@ void Issuer::index_registry() {
     } else if (index) {
       pending_keys_.insert(key);
     }
-    item = entry.state == HostState::Removed && !index ? registry_.hosts.erase(item) : ++item;
   }
   for (Registration* entry : waiting_entries) {
     // The operator's new roster may have given its name to another host.
@@ -180,7 +188,7 @@ void Issuer::expire_hosts() {
   const Duration absence_timeout = get_grant().get_absence_timeout(roster_->get_host_count());
   std::vector<std::pair<std::uint64_t, PublicKey>> expired_hosts;
   for (auto& [key, entry] : registry_.hosts) {
-    if (entry.state == HostState::Expired && !pending_keys_.contains(key))
+    if (entry.state != HostState::Active && !pending_keys_.contains(key))
       expired_hosts.emplace_back(entry.renewal_time_ms, key);
     if (entry.state != HostState::Active || key == key_.get_public_key()) continue;
     if (entry.contact == Contact::Unknown && entry.host.is_installed)
@@ -210,7 +218,8 @@ void Issuer::set_host_state(Registration& entry, HostState state) {
       keys->erase(item);
     }
   }
-  entry.state = state;
+  if (std::exchange(entry.state, state) != state && state == HostState::Removed)
+    entry.revision = roster_->find_host(key) ? 0 : roster_->get_revision() + 1;
   if (state == HostState::Active ? is_in_roster(entry.host) : !roster_->find_host(key)) {
     pending_keys_.erase(key);
   } else {
@@ -218,7 +227,14 @@ void Issuer::set_host_state(Registration& entry, HostState state) {
   }
 }
 
+bool Issuer::is_removal_complete(const Registration& entry) const {
+  return entry.state == HostState::Removed && !roster_->find_host(entry.host.public_key);
+}
+
 void Issuer::activate_host(const RosterHost& host) {
+  if (const auto known = registry_.hosts.find(host.public_key);
+      known != registry_.hosts.end() && is_removal_complete(known->second))
+    registry_.hosts.erase(known);
   Registration& entry =
       registry_.hosts.try_emplace(host.public_key, Registration{host}).first->second;
   set_host_state(entry, HostState::Expired);  // Releases its former name and address.
@@ -263,6 +279,7 @@ void Issuer::apply_change(Registration& entry, SupplementContent& content) const
   const std::optional<HostIndex> base_index = base->find_host(host.public_key);
   const auto previous = content.added_hosts.extract(host.public_key);
   if (base_index) content.removed_indexes.insert(*base_index);
+  if (entry.state == HostState::Removed) entry.revision = content.revision;
   if (entry.state != HostState::Active)
     return handlers_.on_change(entry.state == HostState::Expired ? "expired" : "removed", entry);
 
@@ -406,7 +423,7 @@ Result<std::vector<std::string>> Issuer::remove_hosts(const std::vector<std::str
   std::set<std::string> missing_names = selected_names;
   std::vector<Registration*> entries;
   for (auto& [key, entry] : registry_.hosts) {
-    if (!selected_names.contains(entry.host.name)) continue;
+    if (!selected_names.contains(entry.host.name) || is_removal_complete(entry)) continue;
     if (key == key_.get_public_key())
       return make_error("host={} is the issuer; authorise another one first", entry.host.name);
     if (!get_grant().allows_site(entry.host.site)) {

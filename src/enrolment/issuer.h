@@ -88,6 +88,7 @@ class Issuer {
   void index_registry();
   void expire_hosts();
   void set_host_state(Registration& entry, HostState state);
+  [[nodiscard]] bool is_removal_complete(const Registration& entry) const;
   void activate_host(const RosterHost& host);
   [[nodiscard]] bool is_in_roster(const RosterHost& host) const;
   // Adds the entry's change, and returns its size in a delta.

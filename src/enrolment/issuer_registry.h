@@ -19,7 +19,8 @@ struct IssuerRegistry {
     TOCSIN_WIRE_FIELDS(secret_digest, site, max_use_count, use_count, expiry_time_ms, is_revoked);
   };
 
-  // An expired host returns by itself. A removed one is forgotten once the roster lacks it.
+  // An expired host returns by itself. A removed one is remembered until the operator's next
+  // roster lacks it, because that may come from an export that precedes the removal.
   enum class HostState : std::uint8_t { Active, Expired, Removed };
   // A silent host that the operator has listed may run version 0.5.0, which knows no issuer.
   enum class Contact : std::uint8_t { Unknown, Joined, Renewed };
@@ -29,7 +30,7 @@ struct IssuerRegistry {
     HostState state = HostState::Active;
     Contact contact = Contact::Unknown;
     std::string token_id;
-    std::uint64_t revision = 0;         // The first that has it. 0 until it is signed.
+    std::uint64_t revision = 0;  // The first that has it, or lacks it if removed. 0 until signed.
     std::uint64_t renewal_time_ms = 0;  // On lease_time_ms.
   };
 

@@ -86,7 +86,8 @@ Issuer::Objection Issuer::join_host(const PublicKey& key, const Endpoint& source
       !fault.empty() && !(is_member && known->second.token_id == token_id && token.is_revoked == 0))
     return make_refusal("the token with id={} is {}", token_id, fault);
   if (is_member) return move_host(known->second, host.address);
-  if (known != registry_.hosts.end() && !get_grant().allows_site(known->second.host.site))
+  if (known != registry_.hosts.end() && !is_removal_complete(known->second) &&
+      !get_grant().allows_site(known->second.host.site))
     return make_refusal("this host belongs to site={}, which is not the issuer's",
                         known->second.host.site);
   if (Objection objection = check_site_has_relay(host.site)) return objection;

@@ -247,5 +247,27 @@ TEST_F(IssuerTest, next_roster_keeps_only_the_hosts_that_the_operator_has_not_se
     EXPECT_TRUE(std::holds_alternative<Refusal>(send_renewal(make_counted_host(index))));
 }
 
+TEST_F(IssuerTest, next_roster_undoes_only_the_removals_that_the_operator_has_seen) {
+  start_with_token(8);
+  const auto remove_host = [&](std::size_t index) {
+    require_value(issuer_->remove_hosts({make_counted_host(index).name}));
+    run_for(1s);
+    EXPECT_FALSE(issuer_->remove_hosts({make_counted_host(index).name}));
+  };
+  remove_host(1);
+  const std::uint64_t exported_revision = get_roster().get_revision();
+  remove_host(2);
+  start_issuer(
+      make_issued_roster(8, {.reviewed_revision = exported_revision}, 2),
+      require_value(decode_issuer_registry(encode_issuer_registry(issuer_->get_registry()))));
+  run_for(1s);
+  EXPECT_TRUE(find_host(1));
+  EXPECT_FALSE(find_host(2));
+  EXPECT_TRUE(std::holds_alternative<Refusal>(send_renewal(make_counted_host(2))));
+  send_join(make_counted_host(2));
+  run_for(1s);
+  EXPECT_TRUE(find_host(2));
+}
+
 }  // namespace
 }  // namespace tocsin

@@ -221,6 +221,43 @@ def test_operator_confirms_hosts_moves_the_issuer_and_revokes_it(create_fleet):
     fleet.wait_for_names({"first", "a", "b", "c"})
 
 
+def test_next_roster_keeps_a_removal_and_a_replacement_that_follow_the_export(create_fleet):
+    fleet = create_fleet()
+    token = fleet.create_token()
+    peer, *former_hosts = [fleet.join_host(token, name) for name in "abc"]
+    for name in "de":  # At most half of the counted hosts may leave at once.
+        fleet.join_host(token, name)
+    signed_path = fleet.sign_next_roster("authorise", "--new-hosts", "confirm")
+    for host in former_hosts:
+        host.stop()
+    fleet.issuer.run("issuer", "remove", "b")
+    key = fleet.join_host(token, "c").run("key", "show").stdout.strip()
+    fleet.issuer.run("roster", "apply", signed_path)
+    peer.wait_for_status(lambda status: status["roster_version"] == 2)
+    wait_until(lambda: key in peer.run("roster", "show").stdout)
+    fleet.wait_for_names({"first", "a", "c", "d", "e"})
+
+
+def test_restored_issuer_signs_nothing_before_it_has_the_fleets_revision(create_fleet, tmp_path):
+    fleet = create_fleet("--probation", "10s")
+    issuer, token = fleet.issuer, fleet.create_token()
+    peer, *_ = [fleet.join_host(token, name) for name in "abc"]
+    issuer.stop(signal.SIGTERM)
+    ignored = shutil.ignore_patterns("*.sock")
+    backup_directory = shutil.copytree(issuer.data_directory, tmp_path / "backup", ignore=ignored)
+    fleet.start_host(issuer)
+    fleet.join_host(token, "late")
+    fleet.wait_for_witness_count(5)
+    issuer.stop(signal.SIGTERM)
+    shutil.rmtree(issuer.data_directory)
+    shutil.copytree(backup_directory, issuer.data_directory)
+    fleet.start_host(issuer)
+    revision = peer.get_status()["enrolment"]["revision"]
+    issuer.wait_for_status(lambda status: status["enrolment"]["newest_revision"] >= revision)
+    issuer.run("issuer", "remove", "c")
+    fleet.wait_for_names({"first", "a", "b", "late"}, [issuer, peer])
+
+
 def test_issuer_that_lost_its_disk_is_restored_from_the_founding_token(create_fleet):
     fleet = create_fleet()
     host = fleet.join_host(fleet.create_token(), "a")

@@ -28,7 +28,7 @@ HostEnrolment::HostEnrolment(const EnrolmentContext& context, HostPolicy& policy
       policy_(policy),
       adopt_roster_(std::move(adopt_roster)),
       updates_(context.get_identity().roster),
-      issuer_(context,
+      issuer_(context, updates_,
               [this](Issuer::Revision revision) {
                 updates_.install_roster(revision.roster, std::move(revision.delta),
                                         get_current_time());

@@ -20,8 +20,12 @@ Path get_registry_path(const Config& config) { return config.data_directory / "i
 
 }  // namespace
 
-IssuerService::IssuerService(const EnrolmentContext& context, RevisionHandler on_revision)
-    : context_(context), on_revision_(std::move(on_revision)), timer_(context.io_context) {}
+IssuerService::IssuerService(const EnrolmentContext& context, const RosterUpdates& updates,
+                             RevisionHandler on_revision)
+    : context_(context),
+      updates_(updates),
+      on_revision_(std::move(on_revision)),
+      timer_(context.io_context) {}
 
 // A damaged file is set aside. That voids the tokens, and the roster supplies the hosts.
 Result<IssuerRegistry> IssuerService::load_registry() const {
@@ -105,7 +109,8 @@ void IssuerService::save_token_expiries() {
 
 void IssuerService::schedule_run() {
   if (!is_authorised_ || unsaved_revision_) return;
-  const TimePoint time = issuer_ ? issuer_->get_next_time() : get_current_time() + kRetryInterval;
+  const TimePoint time = issuer_ && !has_waiting_revision() ? issuer_->get_next_time()
+                                                            : get_current_time() + kRetryInterval;
   if (time >= run_time_) return;
   run_time_ = time;
   schedule_call(timer_, time, [this] { run_issuer(); });
@@ -115,6 +120,7 @@ void IssuerService::run_issuer() {
   run_time_ = overlay::kNever;
   if (!issuer_) return set_roster(RosterPointer(roster_));
   if (unsaved_revision_ || !get_issuer()) return;
+  if (has_waiting_revision()) return schedule_run();
   Result<std::optional<Issuer::Revision>> revision = issuer_->make_revision();
   error_ = revision ? "" : revision.error().message;
   if (revision && *revision) {

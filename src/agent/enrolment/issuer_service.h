@@ -12,7 +12,10 @@ class IssuerService {
   using RevisionHandler = std::function<void(Issuer::Revision)>;
 
   // on_revision receives each roster after it is on disk, and must lead to set_roster().
-  IssuerService(const EnrolmentContext& context, RevisionHandler on_revision);
+  // Nothing is signed while `updates` has a revision that is not accepted yet, as after a restore:
+  // a second revision with its number would replace it, or be replaced.
+  IssuerService(const EnrolmentContext& context, const RosterUpdates& updates,
+                RevisionHandler on_revision);
 
   void set_roster(const RosterPointer& roster);
   void handle_message(const PublicKey& sender, const Endpoint& source,
@@ -27,6 +30,9 @@ class IssuerService {
  private:
   [[nodiscard]] Result<IssuerRegistry> load_registry() const;
   [[nodiscard]] Issuer::Handlers make_handlers();
+  [[nodiscard]] bool has_waiting_revision() const {
+    return updates_.get_newest_roster() != updates_.get_accepted_roster();
+  }
   void run_issuer();
   void save_revision();
   void schedule_run();
@@ -34,6 +40,7 @@ class IssuerService {
   void save_token_expiries();
 
   const EnrolmentContext& context_;
+  const RosterUpdates& updates_;
   RevisionHandler on_revision_;
   RosterPointer roster_;
   std::optional<Issuer> issuer_;  // Stays after a revocation, since its file may not be saved yet.
