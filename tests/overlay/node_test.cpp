@@ -521,7 +521,8 @@ TEST_F(NodeTest, peer_gets_no_alert_that_it_cannot_decode) {
       deliver_message(1, Hello{.roster_version = 1,
                                .services = {compute_service_keys(claim_.service, claim_.build_id)},
                                .link_state = {Interest::Flood},
-                               .max_alert_version = 0}));
+                               .max_alert_version = 0,
+                               .is_extended = false}));
   Alert alert = sim::make_exploit_alert({0, 1});
   alert.layout.routes.resize(alert.messages.size(), {.tls = {.server_name = "depot.test"}});
   stored_alert_ = encode_alert(alert);

@@ -1,4 +1,4 @@
-"""A fleet of version 0.5.0 upgrades host by host during an outbreak."""
+"""A fleet of an earlier release upgrades host by host during an outbreak."""
 
 import signal
 
@@ -7,18 +7,20 @@ import pytest
 from harness import cluster as cluster_module
 from harness.releases import get_release_directory
 from tests.system import freight
+from tests.system.alerts import encode_alert
 from tests.system.freight import FREIGHT, MANIFEST
 
 pytestmark = pytest.mark.upgrade
 
 
+@pytest.mark.parametrize("release", ["0.5.0", "0.6.0"])
 @pytest.mark.parametrize("site_count", [1, 3])
 def test_rolling_upgrade_misses_no_alert_and_closes_no_other_gate(
-    create_cluster, monkeypatch, site_count
+    create_cluster, monkeypatch, site_count, release
 ):
     cluster = create_cluster(6, site_count=site_count)
     hosts = cluster.hosts
-    programs = {"old": get_release_directory("0.5.0") / "tocsin", "new": cluster_module.TOCSIN}
+    programs = {"old": get_release_directory(release) / "tocsin", "new": cluster_module.TOCSIN}
     for host in hosts:
         host.add_toy(FREIGHT)
     with monkeypatch.context() as patch:
@@ -53,3 +55,29 @@ def test_rolling_upgrade_misses_no_alert_and_closes_no_other_gate(
     for host in hosts:
         assert_undisturbed(host)
         assert host.get_status()["filter_count"] == 2
+
+
+@pytest.mark.parametrize("site_count", [1, 2])
+def test_hosts_of_version_0_6_0_get_a_compressible_alert(
+    create_cluster, monkeypatch, tmp_path, site_count
+):
+    cluster = create_cluster(4, site_count=site_count)
+    origin, *old_hosts, late_host = cluster.hosts
+    for host in cluster:
+        host.add_toy(FREIGHT)
+    origin.start()
+
+    def start_old_hosts(hosts):
+        with monkeypatch.context() as patch:
+            patch.setattr(cluster_module, "TOCSIN", get_release_directory("0.6.0") / "tocsin")
+            cluster.start(hosts)
+
+    start_old_hosts(old_hosts)
+    origin.wait_until_serving()
+    messages = [freight.TRIGGER, b"A" * 3000]
+    (tmp_path / "alert").write_bytes(encode_alert(FREIGHT.name, messages, freight.TRIGGER_LOCATION))
+    origin.run("alert", "submit", tmp_path / "alert")
+    start_old_hosts([late_host])
+    for host in cluster:
+        host.wait_for_filter_count()
+        assert host.get_status()["overlay"]["penalty_count"] == 0

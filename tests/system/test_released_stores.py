@@ -43,7 +43,7 @@ def find_filter_id(host, service):
     return entry["id"]
 
 
-@pytest.mark.parametrize("version", ["0.3.0", "0.4.0", "0.5.0"])
+@pytest.mark.parametrize("version", ["0.3.0", "0.4.0", "0.5.0", "0.6.0"])
 def test_store_opens_whole_after_a_crash_of_the_release(create_cluster, monkeypatch, version):
     with monkeypatch.context() as patch:
         patch.setattr(cluster_module, "TOCSIN", get_release_directory(version) / "tocsin")

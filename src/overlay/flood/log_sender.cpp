@@ -64,7 +64,7 @@ void LogSender::push_newest_record(LogKind log, const Bytes& encoded_alert,
     SyncState& sync = peer->link.sync[log];
     const bool has_alert = sync.received_alert_key == alert_key;
     if (log == LogKind::Verified && has_equivalent_record(*peer, record, claim_key)) continue;
-    const bool is_compressed = compressed_alert && can_decode_alert(*peer, *compressed_alert);
+    const bool is_compressed = compressed_alert && peer->link.is_extended;
     const Bytes& transferred_alert = is_compressed ? *compressed_alert : encoded_alert;
     if (has_alert || !can_decode_alert(*peer, encoded_alert) ||
         transferred_alert.size() > context_.settings.max_wan_push_bytes ||
@@ -251,7 +251,7 @@ RecordBatch LogSender::load_requested_records(const Peer& peer, LogKind log,
     record->is_in_origin_site = log == LogKind::Verified && *sequence == origin_site_sequence_;
     byte_count += record->encoded_alert.size();
     if (auto compressed_alert = compress_alert(record->encoded_alert);
-        compressed_alert && can_decode_alert(peer, *compressed_alert)) {
+        compressed_alert && peer.link.is_extended) {
       record->encoded_alert = std::move(*compressed_alert);
     }
     batch.records.push_back(std::move(*record));

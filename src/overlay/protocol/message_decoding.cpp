@@ -44,6 +44,7 @@ Result<Message> read_hello(const wire::Hello& input) {
   TOCSIN_ASSIGN_OR_RETURN(link_state, read_link_state(input.link_state()));
   Hello hello{input.roster_version(), {}, link_state, input.nonce()};
   hello.max_alert_version = static_cast<std::uint8_t>(std::min(input.max_alert_version(), 255U));
+  hello.is_extended = input.is_extended();
   for (int index = 0; index < input.service_keys_size(); ++index) {
     hello.services.push_back({input.service_keys(index), input.build_keys(index)});
   }

@@ -46,6 +46,7 @@ struct MessageWriter {
     write_link_state(hello.link_state, *output.mutable_link_state());
     output.set_nonce(hello.nonce);
     output.set_max_alert_version(hello.max_alert_version);
+    output.set_is_extended(hello.is_extended);
   }
 
   void operator()(const LinkState& state) const {

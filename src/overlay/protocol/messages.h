@@ -45,6 +45,8 @@ struct Hello {
   std::uint32_t nonce = 0;  // Unless it is zero, the message is also a Ping.
   // The newest format that the sender accepts, if only to warn of it. 3 from 0.5.0; 0 from earlier.
   std::uint8_t max_alert_version = UINT8_MAX;
+  // It accepts compressed alerts, and the datagram types from UncheckedChunk on. False up to 0.6.0.
+  bool is_extended = true;
 
   bool operator==(const Hello&) const = default;
 };

@@ -64,6 +64,7 @@ void LinkManager::handle_hello(Peer& peer, Hello hello) {
   peer.phase = LinkPhase::Ready;
   peer.link.roster_version = hello.roster_version;
   peer.link.max_alert_version = hello.max_alert_version;
+  peer.link.is_extended = hello.is_extended;
   peer.link.services = std::move(hello.services);
   handle_link_state(peer, hello.link_state);
   if (hello.nonce != 0) handle_ping(peer, hello.nonce);

@@ -39,6 +39,7 @@ struct Link {
   LinkState remote_state;
   LinkState sent_state;
   std::uint8_t max_alert_version = 0;
+  bool is_extended = false;  // See Hello.
   std::uint32_t nonce = 0;
   TimePoint ping_time = kNever;                 // When the unanswered ping, if any, was sent.
   TimePoint answered_ping_time = kDistantPast;  // When the newest answered ping was sent.

@@ -34,6 +34,8 @@ Result<Datagram> decode_datagram(ByteView payload) {
     datagram = RecordChunk(std::move(version_3->chunk));
   } else if (auto* newer = std::get_if<NewerChunk>(&datagram)) {
     datagram = RecordChunk(std::move(newer->chunk));
+  } else if (auto* compressed = std::get_if<CompressedChunk>(&datagram)) {
+    datagram = RecordChunk(std::move(compressed->chunk));
   }
   if (const auto* chunk = std::get_if<RecordChunk>(&datagram)) {
     TOCSIN_RETURN_IF_ERROR(validate_chunk(*chunk));

@@ -22,9 +22,9 @@ inline constexpr std::size_t kMaxRequestedChunkCount = 128;
 // In a record's sequence, which requests repeat: the chunks are those of compress_alert().
 inline constexpr std::uint64_t kCompressedSequenceBit = std::uint64_t{1} << 63;
 
-// Release 0.5.0 rejects a datagram with a further field. So later ones, which know the types from
-// NewerChunk on, identify themselves with this build tag, and with the low byte of
-// ClaimRequest::max_alert_bytes. That of 0.5.0 matches by chance in one of 256 large requests,
+// Release 0.6.0 rejects a datagram with a further field. So later ones, which know the types after
+// NewerChunk, identify themselves with this build tag, and with the low byte of
+// ClaimRequest::max_alert_bytes. That of 0.6.0 matches by chance in one of 256 large requests,
 // whose answers it then ignores.
 inline constexpr std::uint32_t kExtensionTag = 0x74730006;
 inline constexpr std::uint8_t kExtensionMark = 0xa6;
@@ -134,6 +134,8 @@ struct VersionedChunk {
 };
 using Version3Chunk = VersionedChunk<3>;  // Known since 0.5.0.
 using NewerChunk = VersionedChunk<4>;     // Since 0.6.0, for every later format.
+// Release 0.6.0 would mute the sender of a compressed alert in a NewerChunk.
+using CompressedChunk = VersionedChunk<UINT8_MAX>;
 
 // An alert of one chunk that the sender is still checking.
 struct UncheckedChunk {
@@ -196,7 +198,7 @@ using Datagram =
     std::variant<RecordChunk, ChunkRequest, Summary, NodeRequest, IndexNode, ClaimRequest,
                  ClaimAbsence, CatchUpNotice, ClaimHint, ClaimDeferral, ProgressNotice,
                  Version3Chunk, NewerChunk, UncheckedChunk, TestAlert, StripeManifest, StripeChunk,
-                 StripeAcknowledgement, StripeNotice, DescribedDeferral>;
+                 StripeAcknowledgement, StripeNotice, DescribedDeferral, CompressedChunk>;
 
 [[nodiscard]] bool is_wan_datagram(ByteView payload);
 [[nodiscard]] Bytes encode_datagram(const Datagram& datagram);

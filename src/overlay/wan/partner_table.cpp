@@ -225,7 +225,7 @@ PeerRelease PartnerTable::find_release(HostIndex host) {
     return to_release(std::ranges::count(*partner->build_tags, kExtensionTag) > 0);
   const Peer* peer = context_.peers.find_peer(host);
   if (peer == nullptr || !peer->is_ready()) return PeerRelease::Unknown;
-  return to_release(peer->link.max_alert_version > kMaxLegacyAlertVersion);
+  return to_release(peer->link.is_extended);
 }
 
 bool PartnerTable::admit_alert_sender(HostIndex host) {

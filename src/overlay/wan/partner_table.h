@@ -25,7 +25,7 @@ class RecentKeys {
 
 enum class PeerRelease : std::uint8_t {
   Unknown,
-  Legacy,    // 0.5.0 or earlier. It counts the datagram types from NewerChunk on as malformed.
+  Legacy,    // 0.6.0 or earlier. It counts the datagram types after NewerChunk as malformed.
   Extended,  // It also accepts compressed alerts.
 };
 

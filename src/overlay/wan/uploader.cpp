@@ -64,7 +64,7 @@ void Uploader::grant_credit(HostIndex host, const RecordChunk& offer) {
 
 void Uploader::send_offer(HostIndex host, const RecordChunk& offer) {
   const bool is_compressed = (offer.record.sequence & kCompressedSequenceBit) != 0;
-  send_datagram(context_, host, is_compressed ? Datagram(NewerChunk{offer}) : Datagram(offer));
+  send_datagram(context_, host, is_compressed ? Datagram(CompressedChunk{offer}) : Datagram(offer));
 }
 
 std::size_t Uploader::send_chunk(HostIndex host, RecordChunk offer, ByteView encoded_alert,
@@ -74,6 +74,8 @@ std::size_t Uploader::send_chunk(HostIndex host, RecordChunk offer, ByteView enc
   if (is_universal_alert(encoded_alert)) return send_datagram(context_, host, std::move(offer));
   if (get_alert_version(encoded_alert) == 3)
     return send_datagram(context_, host, Version3Chunk{std::move(offer)});
+  if ((offer.record.sequence & kCompressedSequenceBit) != 0)
+    return send_datagram(context_, host, CompressedChunk{std::move(offer)});
   return send_datagram(context_, host, NewerChunk{std::move(offer)});
 }
 
