@@ -55,9 +55,7 @@ Result<std::vector<ListeningSocket>> select_listeners(std::vector<ListeningSocke
                          });
   }
   if (listeners.empty()) return make_error("the service listens on no port");
-  if (listeners.size() > kMaxBackendRouteCount)
-    return make_error("the service's port_count={} exceeds {}", listeners.size(),
-                      kMaxBackendRouteCount);
+  listeners.resize(std::min(listeners.size(), kMaxBackendRouteCount));
   return listeners;
 }
 

@@ -14,9 +14,9 @@ struct PortRange {
 
 // Returns one socket for each listener index of the service's alerts and replicas. No I/O.
 // - With settings.service_port: the configured ports. It fails while one of them is missing.
-// - Otherwise: all ports, TCP first and ascending, so that hosts agree on the indexes. The kernel
-//   has chosen those in ephemeral_ports, and a replica would get others. So they count only if the
-//   service has no other, and then only for TCP or if there is just one.
+// - Otherwise: the first kMaxBackendRouteCount ports, TCP first and ascending, so that hosts agree
+//   on the indexes. The kernel has chosen those in ephemeral_ports, and a replica would get others.
+//   So they count only if the service has no other, and then only for TCP or if there is just one.
 [[nodiscard]] Result<std::vector<ListeningSocket>> select_listeners(
     std::vector<ListeningSocket> sockets, const SupervisorSettings& settings,
     PortRange ephemeral_ports);

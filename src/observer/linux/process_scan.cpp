@@ -83,18 +83,27 @@ std::map<std::string, SocketOwners> list_sockets_by_protocol(
       std::array<char, 32> name{};
       if (target.starts_with(kPrefix) &&
           getxattr(link.c_str(), "system.sockprotoname", name.data(), name.size() - 1) > 0) {
-        sockets[name.data()].try_emplace(parse_number(target.substr(kPrefix.size())),
-                                         process.task_id);
+        // The TCP table has the listening subflow of an MPTCP socket, with that socket's inode.
+        const std::string protocol_name = name.data();
+        sockets[protocol_name.substr(protocol_name.starts_with("MPTCP") ? 2 : 0)].try_emplace(
+            parse_number(target.substr(kPrefix.size())), process.task_id);
       }
     }
   }
   return sockets;
 }
 
-// Returns an entry for each of `owners`, which must not be empty.
-std::map<std::uint64_t, std::optional<Endpoint>> read_socket_table(const SocketTable& table,
-                                                                   const SocketOwners& owners) {
-  std::map<std::uint64_t, std::optional<Endpoint>> endpoints;
+// The fields of a line of a socket table, if colons separate them too.
+enum SocketField : std::uint8_t {
+  AddressField = 1,
+  PortField = 2,
+  StateField = 5,
+  InodeField = 13
+};
+
+// Returns an entry for each of `owners` that the table shows. `owners` must not be empty.
+SocketCache read_socket_table(const SocketTable& table, const SocketOwners& owners) {
+  SocketCache endpoints;
   // This is the table of the process's own network namespace.
   std::ifstream file(fmt::format("/proc/{}/net/{}", owners.begin()->second, table.file_name));
   std::string line;
@@ -103,8 +112,11 @@ std::map<std::uint64_t, std::optional<Endpoint>> read_socket_table(const SocketT
     const auto socket = parse_socket_line(line, table.protocol);
     if (!socket && table.protocol == Protocol::Tcp) break;  // Listeners precede connections.
     if (socket && owners.contains(socket->first)) endpoints.insert(*socket);
+    if (socket) continue;
+    const std::vector<std::string> fields = split_words(line, " :");
+    if (fields.size() > InodeField && owners.contains(parse_number(fields[InodeField])))
+      endpoints.try_emplace(parse_number(fields[InodeField]));
   }
-  for (const auto& [inode, task_id] : owners) endpoints.try_emplace(inode);
   return endpoints;
 }
 
@@ -134,18 +146,17 @@ std::vector<ServiceProcess> sample_processes(const Path& cgroup_directory) {
 
 std::optional<std::pair<std::uint64_t, Endpoint>> parse_socket_line(std::string_view line,
                                                                     Protocol protocol) {
-  enum Field : std::uint8_t { Address = 1, Port = 2, State = 5, Inode = 13 };
   constexpr std::size_t kWordDigitCount = 8;
   const std::vector<std::string> fields = split_words(line, " :");
-  if (fields.size() <= Inode ||
-      parse_number(fields[State], 16) != (protocol == Protocol::Tcp ? TCP_LISTEN : TCP_CLOSE)) {
+  if (fields.size() <= InodeField || parse_number(fields[StateField], 16) !=
+                                         (protocol == Protocol::Tcp ? TCP_LISTEN : TCP_CLOSE)) {
     return std::nullopt;
   }
   // The address is printed as 32-bit words in host order.
-  const std::string& digits = fields[Address];
+  const std::string& digits = fields[AddressField];
   const bool is_ipv4 = digits.size() == kWordDigitCount;
   if (!is_ipv4 && digits.size() != 4 * kWordDigitCount) return std::nullopt;
-  sockaddr_in6 address{AF_INET6, htons(parse_number(fields[Port], 16))};
+  sockaddr_in6 address{AF_INET6, htons(parse_number(fields[PortField], 16))};
   if (is_ipv4) address.sin6_addr.s6_addr32[2] = htonl(0xffff);
   for (std::size_t index = 0; index < digits.size() / kWordDigitCount; ++index) {
     address.sin6_addr.s6_addr32[is_ipv4 ? 3 : index] =
@@ -154,25 +165,30 @@ std::optional<std::pair<std::uint64_t, Endpoint>> parse_socket_line(std::string_
   const auto endpoint =
       decode_socket_address({reinterpret_cast<const char*>(&address), sizeof(address)});
   if (!endpoint) return std::nullopt;
-  return std::pair(parse_number(fields[Inode]), *endpoint);
+  return std::pair(parse_number(fields[InodeField]), *endpoint);
 }
 
 std::vector<ListeningSocket> find_listening_sockets(std::span<const ServiceProcess> processes,
-                                                    TcpSocketCache* cache) {
-  const TcpSocketCache known_sockets =
-      cache != nullptr ? std::exchange(*cache, {}) : TcpSocketCache();
+                                                    TcpSocketCache* cache, SocketCache* udp_cache) {
+  const auto take_entries = [](SocketCache* entries) {
+    return entries != nullptr ? std::exchange(*entries, {}) : SocketCache();
+  };
+  SocketCache known_sockets = take_entries(cache);
+  known_sockets.merge(take_entries(udp_cache));
   std::vector<ListeningSocket> listeners;
   auto sockets = list_sockets_by_protocol(processes);
   for (const SocketTable& table : kSocketTables) {
     const SocketOwners& owners = sockets[table.protocol_name];
+    const bool is_tcp = table.protocol == Protocol::Tcp;
     const bool is_known = std::ranges::all_of(
-        owners, [&](const auto& owner) { return known_sockets.contains(owner.first); });
-    const auto endpoints = is_known ? known_sockets : read_socket_table(table, owners);
+        owners, [&](const auto& owner) { return is_tcp && known_sockets.contains(owner.first); });
+    SocketCache endpoints = is_known ? known_sockets : read_socket_table(table, owners);
+    if (!is_tcp) endpoints.insert(known_sockets.begin(), known_sockets.end());
     for (const auto& [inode, task_id] : owners) {
-      const std::optional<Endpoint>& endpoint = endpoints.at(inode);
+      const std::optional<Endpoint>& endpoint = endpoints[inode];
       if (!endpoint) continue;
       listeners.push_back({table.protocol, *endpoint, task_id});
-      if (cache != nullptr && table.protocol == Protocol::Tcp) cache->emplace(inode, endpoint);
+      if (SocketCache* entries = is_tcp ? cache : udp_cache) entries->emplace(inode, endpoint);
     }
   }
   return listeners;

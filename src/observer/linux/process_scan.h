@@ -34,14 +34,19 @@ struct ListeningSocket {
   int task_id = 0;  // Of the first of the given processes that has it.
 };
 
-// By inode number, the TCP listeners of the last scan. Clear it whenever one may have stopped
-// listening. It holds no other socket, because a read of the kernel's table can miss a listener.
-using TcpSocketCache = std::map<std::uint64_t, std::optional<Endpoint>>;
+// By inode number, the listeners of the last scan.
+using SocketCache = std::map<std::uint64_t, std::optional<Endpoint>>;
+// Clear it whenever one may have stopped listening. It holds no other socket, because a read of the
+// kernel's table can miss a listener.
+using TcpSocketCache = SocketCache;
 
-// Finds listening TCP sockets, and UDP sockets that are bound and not connected. The kernel's TCP
-// table takes milliseconds to read, so it is read only for a socket that `cache` lacks.
+// Finds listening TCP and Multipath TCP sockets, and UDP sockets that are bound and not connected.
+// The kernel's TCP table takes milliseconds to read, so it is read only for a socket that `cache`
+// lacks. A read skips sockets while others close, so an open one that the UDP table omits is taken
+// from udp_cache.
 [[nodiscard]] std::vector<ListeningSocket> find_listening_sockets(
-    std::span<const ServiceProcess> processes, TcpSocketCache* cache = nullptr);
+    std::span<const ServiceProcess> processes, TcpSocketCache* cache = nullptr,
+    SocketCache* udp_cache = nullptr);
 // Parses one line of /proc/net/tcp, udp, tcp6 or udp6. Returns the socket's inode number and local
 // endpoint if it listens. No I/O.
 [[nodiscard]] std::optional<std::pair<std::uint64_t, Endpoint>> parse_socket_line(

@@ -1,3 +1,5 @@
+#include "observer/linux/process_scan.h"
+#include "platform/linux/process/process_control.h"
 #include "tests/network_hooks/linux/ownership_fixture.h"
 
 namespace tocsin {
@@ -211,6 +213,31 @@ TEST_F(KernelOwnership, serves_its_own_clients_whatever_the_firewall_does_with_m
   TestConnection{run_in_cgroup(attachment_.cgroup_directory, [&] { return connect_client(); }),
                  accept_from_guard()}
       .exchange_messages();
+}
+
+TEST_F(KernelOwnership, finds_holds_and_screens_a_multipath_listener) {
+  service_socket_ = run_in_cgroup(attachment_.cgroup_directory, [] {
+    return FileDescriptor(
+        socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, IPPROTO_MPTCP));
+  });
+  if (!service_socket_.is_valid()) GTEST_SKIP() << "the kernel lacks Multipath TCP";
+  const SocketAddress address = *to_socket_address(settings_.listen);
+  ASSERT_EQ(bind(service_socket_.get(), address.data(), address.size()), 0);
+  ASSERT_EQ(listen(service_socket_.get(), 16), 0);
+  const ChildProcess process = hold_socket(service_socket_);
+  EXPECT_THAT(find_listening_sockets(sample_processes(attachment_.cgroup_directory)),
+              ElementsAre(testing::Field(&ListeningSocket::endpoint, settings_.listen)));
+  attach_service();
+  TestConnection connection = open_connection();
+  close_gate();
+  send_held_input(connection.client);
+  open_gate();
+  EXPECT_EQ(connection.service.receive_bytes(5), "held\n");
+  add_exact_filter({"EXPLOIT\n"});
+  open_connection().exchange_messages();
+  TestConnection attacker = open_connection();
+  expect_blocked(attacker, "EXPLOIT\n");
+  EXPECT_EQ(get_status().counters.backstop_drop_count, 0U);
 }
 
 class KernelTranslation : public OwnershipFixture, public testing::WithParamInterface<Protocol> {};

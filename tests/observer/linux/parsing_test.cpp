@@ -6,6 +6,7 @@
 #include "observer/linux/listener_selection.h"
 #include "observer/linux/unit_command.h"
 #include "platform/files.h"
+#include "platform/inet_socket.h"
 #include "tests/support/result_matchers.h"
 
 namespace tocsin {
@@ -30,6 +31,19 @@ TEST(SocketTableTest, finds_a_listener_that_the_previous_scan_has_missed) {
   EXPECT_EQ(find_listening_sockets(processes, &cache).size(), initial_count + 1);
 }
 
+TEST(SocketTableTest, keeps_a_udp_socket_that_the_table_omits_until_it_connects) {
+  const FileDescriptor listener(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  const std::array processes{ServiceProcess{getpid(), getpid()}};
+  const std::size_t initial_count = find_listening_sockets(processes).size();
+  // The table omits an unbound socket, as it does a bound one that a read skips.
+  SocketCache cache = {{read_file_metadata(listener.get()).inode, Endpoint{"0.0.0.0", 53}}};
+  for (int count = 0; count < 2; ++count)
+    EXPECT_EQ(find_listening_sockets(processes, nullptr, &cache).size(), initial_count + 1);
+  const SocketAddress peer(asio::ip::address_v4::loopback(), 53);  // Nothing is sent.
+  ASSERT_EQ(connect(listener.get(), peer.data(), peer.size()), 0);
+  EXPECT_EQ(find_listening_sockets(processes, nullptr, &cache).size(), initial_count);
+}
+
 TEST(SocketTableTest, parses_listeners_of_both_families) {
   const std::string rest = " 00000000:00000000 00:00000000 00000000  104  0 5521 1 0 100 0 0 10 0";
   EXPECT_EQ(parse_socket_line("   0: 0100007F:18EB 00000000:0000 0A" + rest, Protocol::Tcp),
@@ -50,6 +64,15 @@ TEST(ListenerSelectionTest, orders_ports_and_omits_those_that_the_kernel_chose) 
               ElementsAre("tcp [::]:53", "tcp 127.0.0.1:953", "udp 0.0.0.0:53"));
   EXPECT_THAT(select_endpoints({sockets[1]}), ElementsAre("udp 0.0.0.0:40000"));
   EXPECT_THAT(select_endpoints(sockets, {.service_port = 953}), ElementsAre("tcp 127.0.0.1:953"));
+}
+
+TEST(ListenerSelectionTest, selects_the_lowest_of_too_many_ports) {
+  std::vector<ListeningSocket> sockets;
+  for (std::uint16_t port = 1300; port >= 1000; --port)
+    sockets.push_back({Protocol::Tcp, {"0.0.0.0", port}});
+  const std::vector<std::string> endpoints = select_endpoints(sockets);
+  ASSERT_EQ(endpoints.size(), kMaxBackendRouteCount);
+  EXPECT_EQ(endpoints.front(), "tcp 0.0.0.0:1000");
 }
 
 TEST(UnitCommandTest, parses_an_environment_file) {
