@@ -42,6 +42,8 @@ struct TlsFiles {
   Bytes replica_certificate;  // The text of the throwaway pair.
   Bytes replica_key;
   std::vector<std::string> former_digests;  // See sandbox/key_text.h. The agent fills this in.
+  // The table names no port, so the first listener is probed for TLS like the others.
+  bool is_port_unknown = false;
 
   bool operator==(const TlsFiles&) const = default;
 };
@@ -108,7 +110,8 @@ struct ReplicaSettings {
   bool has_found_tls = false;  // A replica's first listener has answered a ClientHello.
   EffectPolicy effect_policy{};
 
-  [[nodiscard]] bool uses_tls() const { return tls || has_found_tls; }  // Of the first listener.
+  // Of the first listener.
+  [[nodiscard]] bool uses_tls() const { return (tls && !tls->is_port_unknown) || has_found_tls; }
   bool operator==(const ReplicaSettings&) const = default;
 };
 

@@ -39,6 +39,7 @@ sandbox_wire::Settings encode_replica_settings(const ReplicaSettings& settings) 
   message.set_has_found_tls(settings.has_found_tls);
   if (settings.tls) {
     message.set_tls_certificate(settings.tls->certificate);
+    message.set_is_tls_port_unknown(settings.tls->is_port_unknown);
     message.set_tls_key(settings.tls->key);
     message.set_replica_certificate(settings.tls->replica_certificate);
     message.set_replica_key(settings.tls->replica_key);
@@ -86,6 +87,7 @@ ReplicaSettings decode_replica_settings(const sandbox_wire::Settings& message) {
   if (!message.tls_key().empty()) {
     settings.tls = {message.tls_certificate(), message.tls_key(), message.replica_certificate(),
                     message.replica_key()};
+    settings.tls->is_port_unknown = message.is_tls_port_unknown();
     decode_strings(message.former_tls_digests(), settings.tls->former_digests);
   }
   for (const sandbox_wire::PrivateListener& entry : message.extra_listeners()) {

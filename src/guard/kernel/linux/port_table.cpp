@@ -18,8 +18,8 @@ PortTable::PortTable(const GuardServiceSettings& configured, std::vector<Listene
     port.framing = port.protocol == Protocol::Udp ? Framing::Datagram : Framing::Stream;
     if (!index) continue;
     const ListenerSettings reported = std::exchange(port, ports_[*index]);
+    port.uses_tls = reported.uses_tls || (port.uses_tls && port.listen.port != 0);
     port.listen = reported.listen;
-    port.uses_tls |= reported.uses_tls;
   }
   if (!ports.empty()) ports_ = std::move(ports);
 }

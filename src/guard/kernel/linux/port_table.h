@@ -12,7 +12,8 @@ class PortTable {
  public:
   PortTable() = default;
   // Each port takes its framing from the configured listener with the same protocol and number, or
-  // else from one without a number. Without `ports`, the configured listeners are the ports.
+  // else from one without a number, which says nothing of its TLS. Without `ports`, the configured
+  // listeners are the ports.
   PortTable(const GuardServiceSettings& configured, std::vector<ListenerSettings> ports,
             bool has_tls_secrets = false);
 
