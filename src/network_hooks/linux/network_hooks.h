@@ -43,6 +43,10 @@ struct NetworkAttachment {
   // systemd does not see input that waits before such a socket. This is then called about once a
   // second until the service runs, on the relay's thread, and must not block.
   std::function<void()> on_activation;
+  // Of a socket unit with Accept=yes, which refuses more connections at a time and fails at a
+  // higher rate. A release of held connections stays below both. 0 is no limit.
+  std::uint32_t max_connection_count = 0;
+  std::uint32_t max_connections_per_minute = 0;
   // Up to 8 ports that the service may bind without CAP_NET_BIND_SERVICE.
   std::vector<std::uint16_t> privileged_ports{};
 };
