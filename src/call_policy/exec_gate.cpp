@@ -63,7 +63,8 @@ ExecAction ExecGate::admit_call(int task_id, const ExecCall& call, CallRisk risk
   const ExecAction action =
       risk == CallRisk::High || risk == CallRisk::Suspect ? ExecAction::Fail : ExecAction::Run;
   const std::size_t paused_count = std::ranges::count(paused_calls_, risk, &PausedCall::risk);
-  if (paused_count == kMaxPausedCallCount) return action;
+  if (paused_count == (action == ExecAction::Fail ? kMaxFailingCallCount : kMaxPausedCallCount))
+    return action;
   if (action == ExecAction::Run && disconnection_time_ &&
       current_time >= *disconnection_time_ + kRunTimeout)
     return action;

@@ -17,10 +17,12 @@ enum class ExecAction : std::uint8_t { Run, Fail, Pause };
 // - Only a decision adds to the allowlist, so traffic alone trains nothing.
 // - Every paused call is released by its deadline, and is then decided by its CallRisk. So the
 //   service is protected, and does not hang, while the agent is away.
-// - At most kMaxPausedCallCount calls of each risk are paused. Further ones are decided at once.
+// - The paused calls of each risk are limited in number. Further ones are decided at once.
 class ExecGate {
  public:
+  // For calls that run without a review, and for those that fail.
   static constexpr std::size_t kMaxPausedCallCount = 256;
+  static constexpr std::size_t kMaxFailingCallCount = 4096;
   static constexpr std::size_t kMaxOpenQueryCount = 4;  // For each risk.
   // A late review only delays a call that runs without one, but is the only chance for the others.
   static constexpr Duration kRunTimeout = std::chrono::seconds(2);

@@ -176,6 +176,15 @@ TEST_F(ExecGateTest, a_redirection_of_a_listed_program_runs_unless_a_review_refu
   EXPECT_FALSE(is_cleared("sort > other"));
 }
 
+TEST_F(ExecGateTest, a_burst_of_calls_waits_for_its_review) {
+  for (int task_id = 1; task_id <= 1000; ++task_id) ASSERT_EQ(admit_script(task_id, "sort"), Pause);
+  answer_last_query(AllowCall);
+  for (int task_id = 1; task_id <= 1000; ++task_id) {
+    ASSERT_EQ(gate_.take_released_task(current_time_), task_id);
+    ASSERT_EQ(admit_script(task_id, "sort"), ExecAction::Run);
+  }
+}
+
 TEST_F(ExecGateTest, a_stalled_agent_delays_a_call_and_only_an_absent_one_fails_it) {
   gate_.set_agent_connected(true, current_time_);
   ASSERT_EQ(admit_script(1, "sort"), Pause);

@@ -8,6 +8,8 @@ import urllib.parse
 import urllib.request
 from pathlib import Path
 
+import pytest
+
 from harness.cluster import TIMEOUT_SECONDS, wait_until
 from tests.system.effect_toys import start_hosts
 from tests.system.execution_filters import wait_for_coverage
@@ -31,6 +33,8 @@ PYTHON_RESULTS = {
     "class Cart:\n  size = 2\ntotal = Cart().size": 2,
     "total = f'{rate:.2f} {type(rate).__name__}'.upper()": "1.50 DECIMAL",
     "total = supplied()": None,
+    "total = add_fee(3)": 8,
+    "total = encode_name('<')": ["%3C", "&lt;", 0],
 }
 REFUSED_PYTHON = [
     "mark()",
@@ -39,6 +43,9 @@ REFUSED_PYTHON = [
     "count_in_table()",
     "entries.append(1)",
     "LINE.reset()",
+    "raise_price()",
+    "logging.shutdown()",
+    "total = urllib.parse.sys.exit",
     "os.getpid()",
     "app.run",
     "import os",
@@ -68,6 +75,8 @@ NODE_RESULTS = {
     "'use strict'; new Date(0).toISOString()": "1970-01-01T00:00:00.000Z",
     "function double(value) { return 2 * value; } double(4)": 8,
     "var unused = 1": None,
+    "[1, 2].map(mark => mark * 2).reduce((fs, http) => fs + http)": 6,
+    "Buffer.from('a').toString('base64') + new URL('http://a/b').pathname": "YQ==/b",
 }
 REFUSED_NODE = [
     "mark()",
@@ -91,6 +100,10 @@ REFUSED_NODE = [
     "\u00a0m\\u{61}rk()",
     "[].map['constr' + 'uctor']('return process.pid')()",
     "Math.max = 1",
+    "(mark => 1, mark())",
+    "(mark => 1)(mark())",
+    "mark => 1\nmark()",
+    "Buffer.allocUnsafe(1)",
     "({}).__proto__",
     "(function anonymous(\n) {\n}, mark(), function () {\n})",
 ]
@@ -133,6 +146,18 @@ def test_node_module(tmp_path):
 
     with start_hosts(tmp_path, "proxy", command) as hosts:
         assert_policy(hosts, run_script, NODE_RESULTS, REFUSED_NODE, "EvalError")
+
+
+@pytest.mark.xfail(reason="the hooks can neither see another module's scope nor judge native code")
+def test_node_admits_helpers_of_other_scopes(tmp_path):
+    command = [shutil.which("node"), SOURCE_DIRECTORY / "pricing.mjs", "{port}"]
+
+    def run_script(host, script):
+        return send_request(host, body=json.dumps({"script": script}).encode())
+
+    results = {"addTax(10)": 12, "NUMBER_FORMAT.format(1000)": "1,000"}
+    with start_hosts(tmp_path, "proxy", command) as hosts:
+        assert_policy(hosts, run_script, results, [], "EvalError")
 
 
 def test_stream_with_its_own_class_resolution(tmp_path):

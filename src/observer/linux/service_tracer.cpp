@@ -106,7 +106,8 @@ bool ServiceTracer::set_options(int task_id, bool is_in_critical_section) {
 // Once a trap has been received, the exit of this process would discard it, and skip the check.
 std::optional<TaskEvent> ServiceTracer::poll_event() {
   return poll_prepared_event([this](const TaskEvent& event) {
-    if (event.value == SIGTRAP) set_options(event.task_id, /*is_in_critical_section=*/true);
+    if (event.kind == TaskEventKind::Signal && event.value == SIGTRAP)
+      set_options(event.task_id, /*is_in_critical_section=*/true);
   });
 }
 

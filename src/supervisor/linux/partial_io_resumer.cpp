@@ -6,11 +6,14 @@
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
+#include <algorithm>
 #include <climits>
+#include <csignal>
 
 #include "platform/clock.h"
 #include "platform/files.h"
 #include "platform/linux/process/process_control.h"
+#include "platform/linux/process/threads.h"
 #include "supervisor/linux/timeout_restorer.h"
 
 namespace tocsin {
@@ -131,6 +134,21 @@ void write_call(int task_id, Transfer& transfer, Registers registers) {
 }
 
 }  // namespace
+
+void prepare_child_signal(const TaskEvent& event) {
+  // The kernel resumes these by itself.
+  constexpr std::array<std::int64_t, 10> kResumedCalls = {
+      SYS_clock_nanosleep, SYS_futex,           SYS_nanosleep, SYS_poll,  SYS_ppoll,
+      SYS_pselect6,        SYS_restart_syscall, SYS_select,    SYS_wait4, SYS_waitid};
+  if (!event.is_termination() || !is_thread_of_process(event.task_id, event.task_id)) return;
+  const int parent_id = read_status_number(event.task_id, "PPid");
+  const std::set<int> task_ids = list_threads(parent_id);
+  if (task_ids.size() < 2 || has_signal_handler(parent_id, SIGCHLD)) return;
+  for (const int task_id : task_ids) {
+    const std::optional<BlockedSyscall> call = read_blocked_syscall(task_id);
+    if (!call || std::ranges::count(kResumedCalls, call->number) == 0) interrupt_task(task_id);
+  }
+}
 
 void PartialIoResumer::observe_event(const TaskEvent& event) {
   if (event.is_termination() || event.kind == TaskEventKind::Exec) {

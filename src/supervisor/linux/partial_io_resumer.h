@@ -10,6 +10,12 @@
 
 namespace tocsin {
 
+// For poll_prepared_event. A SIGCHLD that a traced process ignores wakes one of its threads, which
+// returns early without any stop if another one takes the signal. So before a child's termination
+// is received, this interrupts the threads whose calls that could end. ModuleHolds needs no such
+// help.
+void prepare_child_signal(const TaskEvent& event);
+
 // Keeps tracing from shortening a live service's blocking transfers.
 //
 // A write to a blocking stream socket or pipe, or a receive with MSG_WAITALL, returns early only

@@ -70,6 +70,7 @@ ServiceRun::ServiceRun(LaunchedService launched, LivePorts ports, BuildRecorder 
       report_event_(std::move(report_event)),
       expected_counts_(expected_counts) {
   filters_.set_fatal_hit_handler([this](int task_id) { handle_fatal_stop(task_id); });
+  timeout_restorer_.allows_call = partial_io_resumer_.allows_call = filters_.get_call_predicate();
   if (expected_counts_.port_count == 0 || !recorder_.is_complete())
     expected_counts_.port_count = ports_.count_ports();
   startup_deadline_ = get_current_time() + recorder_.get_spec().settings.limits.startup_timeout;
@@ -94,7 +95,7 @@ std::unique_ptr<IdleInitProcess> ServiceRun::release_init_process() {
 void ServiceRun::process_events() {
   has_pending_events_ = true;
   for (int count = 0; count < kMaxEventBatchCount && has_pending_events_ && !end_; ++count) {
-    const auto event = poll_task_event(0);
+    const auto event = poll_prepared_event(prepare_child_signal);
     has_pending_events_ = event.has_value();
     if (event) handle_event(*event);
     if (const auto deferred = filters_.take_deferred_event()) handle_service_event(*deferred);

@@ -110,6 +110,10 @@ std::optional<TaskEvent> poll_prepared_event(const std::function<void(const Task
     if (info.si_pid == 0) return std::nullopt;
     if (info.si_code == CLD_TRAPPED && info.si_status < NSIG)
       prepare({info.si_pid, TaskEventKind::Signal, info.si_status});
+    if (info.si_code != CLD_TRAPPED) {
+      const auto kind = info.si_code == CLD_EXITED ? TaskEventKind::Exited : TaskEventKind::Killed;
+      prepare({info.si_pid, kind, info.si_status});
+    }
     if (const auto event = receive_task_event(info.si_pid, WNOHANG)) return event;
   }
 }

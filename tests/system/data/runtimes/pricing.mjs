@@ -26,6 +26,11 @@ const countInTable = () => (counts["mark"] += 1);
 const recordEntry = (text) => entries.push(text);
 const callMarker = () => mark();
 const helpers = { double: (value) => 2 * value, mark };
+const NUMBER_FORMAT = new Intl.NumberFormat("en");
+const addTax = (() => {
+  const roundCents = (amount) => Math.round(amount * 100) / 100;
+  return (amount) => roundCents(amount * 1.2);
+})();
 
 function listSquares(count, { first } = { first: 0 }) {
   const squares = [];

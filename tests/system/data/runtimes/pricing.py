@@ -3,10 +3,13 @@
 import dataclasses
 import decimal
 import functools
+import html
 import json
 import logging
 import os
 import tempfile
+import urllib.parse
+import zlib
 
 import flask
 
@@ -31,7 +34,14 @@ class Line:
         self.price = 0
 
 
+@dataclasses.dataclass
+class Fee:
+    price: int
+    rate: int = 1
+
+
 LINE = Line(4, 2)
+FEE = Fee(1)
 
 
 def mark():
@@ -59,6 +69,25 @@ def call_marker():
 def compute_factorial(number):
     LOGGER.debug("number=%d", number)
     return 1 if number < 2 else number * compute_factorial(number - 1)
+
+
+def add_fee(amount):
+    logging.debug("amount=%d", amount)
+    fee = Fee(amount)
+    fee.price += 1
+    fee.rate = 2
+    return fee.price * fee.rate
+
+
+def raise_price():
+    fee = Fee(0)
+    if not fee.price:
+        fee = FEE
+    fee.price += 1
+
+
+def encode_name(text):
+    return [urllib.parse.quote(text), html.escape(text), zlib.crc32(b"")]
 
 
 def list_squares(count):

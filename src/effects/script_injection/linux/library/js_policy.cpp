@@ -35,12 +35,18 @@ bool is_mutator(std::string_view name) {
       " add clear delete fill pop push reverse set shift sort splice unshift write ", name);
 }
 
-// These are the language's own, and cannot change anything but their arguments.
+// These are the runtime's own, and cannot change anything but their arguments.
 bool is_pure_global(const NameChain& chain) {
   if (chain.front() == "Object") {
     return chain.size() == 2 &&
            contains_word(" assign entries freeze fromEntries hasOwn is keys values ", chain[1]);
   }
+  if (chain.front() == "Buffer")
+    return chain.size() == 2 &&
+           contains_word(" byteLength compare concat from isBuffer ", chain[1]);
+  if (contains_word(" TextDecoder TextEncoder URL URLSearchParams atob btoa structuredClone ",
+                    chain.front()))
+    return chain.size() == 1;
   return contains_word(
       " Array BigInt Boolean Date Error Infinity Intl JSON Map Math NaN Number Promise RangeError"
       " RegExp Set String Symbol TypeError decodeURI decodeURIComponent encodeURI"
@@ -128,6 +134,32 @@ std::set<std::string> list_declared_names(const Tokens& tokens) {
   return names;
 }
 
+// Returns the indices of the names that are parameters of an arrow function in a list of arguments.
+// No line break can end the body of such a function.
+std::set<std::size_t> list_arrow_parameter_uses(const Tokens& tokens,
+                                                const std::vector<std::size_t>& ends) {
+  std::set<std::size_t> indices;
+  for (std::size_t begin = 1; begin < tokens.size(); ++begin) {
+    const bool has_list = tokens[begin].is_punctuator("(") && ends[begin] != 0;
+    const std::size_t arrow = (has_list ? ends[begin] : begin) + 1;
+    if (!tokens[begin - 1].is_punctuator("(") || !has_punctuator(tokens, arrow, " => ")) continue;
+    std::set<std::string> names;
+    bool is_simple = true;
+    for (std::size_t index = begin + (has_list ? 1 : 0); index < arrow - (has_list ? 1 : 0);
+         ++index) {
+      if (tokens[index].kind == TokenKind::Name) names.insert(tokens[index].text);
+      is_simple &= tokens[index].kind == TokenKind::Name || tokens[index].is_punctuator(",");
+    }
+    std::size_t end = arrow + 1;
+    while (end < ends[begin - 1] && !has_punctuator(tokens, end, " , ; "))
+      end = std::max(end, ends[end]) + 1;
+    for (std::size_t index = begin; is_simple && index < end && index < tokens.size(); ++index) {
+      if (names.contains(tokens[index].text)) indices.insert(index);
+    }
+  }
+  return indices;
+}
+
 bool is_written(const Tokens& tokens, const std::vector<std::size_t>& ends, const NameUse& use) {
   std::size_t end = use.end;
   while (has_punctuator(tokens, end, " [ ") && ends[end] != 0) end = ends[end] + 1;
@@ -160,9 +192,14 @@ class SourceCheck {
       parameters.insert(tokens[index].text);
     }
     const std::vector<std::size_t> ends = match_brackets(tokens);
+    const std::set<std::size_t> arrow_indices = list_arrow_parameter_uses(tokens, ends);
     for (const NameUse& use : list_name_uses(tokens)) {
       const std::string& name = use.chain.front();
       if (parameters.contains(name) && !is_ambient_name(name) && name != "this") continue;
+      // The parameter can be an object of the service, which the text may not change.
+      if (arrow_indices.contains(use.begin) && !is_ambient_name(name) && name != "this" &&
+          !is_written(tokens, ends, use))
+        continue;
       // A variable that the text declares hides an outer one only until it is deleted.
       if (get_token(tokens, use.begin - 1).text == "delete" && use.chain.size() == 1) {
         violations_.add_name(name);

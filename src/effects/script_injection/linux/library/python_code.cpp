@@ -1,5 +1,8 @@
 #include "effects/script_injection/linux/library/python_code.h"
 
+#include <cstdlib>
+#include <map>
+
 #include "effects/runtime_hooks/linux/library/symbols.h"
 
 namespace tocsin::hooks {
@@ -31,14 +34,26 @@ std::vector<Instruction> decode_instructions(std::string_view code) {
   return instructions;
 }
 
+std::size_t read_count(const Object& code, const char* attribute) {
+  const Object convert = code.get_attribute(attribute).get_attribute("__str__");
+  return std::strtoul(Object(python.call_function(convert.get(), "")).get_text().c_str(), nullptr,
+                      10);
+}
+
+bool is_jump(std::string_view operation) {
+  return operation.find("JUMP") != std::string_view::npos || operation == "FOR_ITER";
+}
+
 class ReferenceDecoder {
  public:
   explicit ReferenceDecoder(const Object& code)
       : names_(code.get_attribute("co_names").list_texts()),
         variables_(code.get_attribute("co_varnames").list_texts()),
-        instructions_(decode_instructions(code.get_attribute("co_code").get_text())) {}
+        instructions_(decode_instructions(code.get_attribute("co_code").get_text())),
+        parameter_count_(read_count(code, "co_argcount") + read_count(code, "co_kwonlyargcount")) {}
 
   std::vector<PythonReference> list_references() {
+    find_creators();
     for (std::size_t index = 0; index < instructions_.size(); ++index) {
       const auto [operation, argument] = instructions_[index];
       const bool extends_chain = std::exchange(is_in_chain_, false);
@@ -51,8 +66,7 @@ class ReferenceDecoder {
       }
       add_import(index);
       add_store(index);
-      has_jumped_ |= operation.find("JUMP") != std::string_view::npos || operation == "FOR_ITER" ||
-                     operation == "NOP" || operation.starts_with("SETUP_");
+      has_jumped_ |= is_jump(operation) || operation == "NOP" || operation.starts_with("SETUP_");
     }
     return std::move(references_);
   }
@@ -61,6 +75,57 @@ class ReferenceDecoder {
   [[nodiscard]] std::string get_name(std::uint32_t argument, bool has_flag = false) const {
     const std::size_t index = has_flag ? argument >> 1 : argument;
     return index < names_.size() ? names_[index] : "";
+  }
+
+  // Returns the first instruction of the simple statement that ends at `index`.
+  [[nodiscard]] std::size_t find_statement_start(std::size_t index) const {
+    for (; index > 0; --index) {
+      const std::string_view previous = instructions_[index - 1].operation;
+      if (previous.starts_with("STORE_") || is_jump(previous) ||
+          contains_word(" NOP POP_TOP RESUME RETURN_CONST RETURN_VALUE ", previous))
+        break;
+    }
+    return index;
+  }
+
+  // For a store of `NAME(...)`, returns NAME.
+  [[nodiscard]] std::string find_creator(std::size_t store_index) const {
+    const std::size_t start = find_statement_start(store_index);
+    if (start == store_index || instructions_[start].operation != "LOAD_GLOBAL" ||
+        !instructions_[store_index - 1].operation.starts_with("CALL"))
+      return {};
+    // Only the attributes of an argument may be read, so that the last call is that of NAME.
+    for (std::size_t index = start + 1; index < store_index; ++index) {
+      if (contains_word(" BINARY_SUBSCR LOAD_ATTR LOAD_METHOD ", instructions_[index].operation) &&
+          (index == start + 1 || instructions_[index - 1].operation.starts_with("CALL")))
+        return {};
+    }
+    return get_name(instructions_[start].argument, instruction_set->has_global_flag);
+  }
+
+  void find_creators() {
+    for (std::size_t index = 0; index < instructions_.size(); ++index) {
+      const auto [operation, argument] = instructions_[index];
+      if (!operation.starts_with("STORE_FAST")) continue;
+      // A fused instruction has two variables.
+      if (operation != "STORE_FAST") creators_[argument & 15] = "";
+      const std::uint32_t variable = operation == "STORE_FAST" ? argument : argument >> 4;
+      const std::string creator = variable < parameter_count_ ? "" : find_creator(index);
+      if (creators_.try_emplace(variable, creator).first->second != creator)
+        creators_[variable] = "";
+    }
+  }
+
+  // An augmented assignment loads its target first, and a plain one last.
+  [[nodiscard]] std::string get_target_creator(std::size_t store_index) const {
+    const std::size_t start = find_statement_start(store_index);
+    if (start == store_index) return {};
+    const bool is_augmented =
+        contains_word(" ROT_TWO SWAP ", instructions_[store_index - 1].operation) &&
+        contains_word(" COPY DUP_TOP ", instructions_[start + 1].operation);
+    const Instruction& load = instructions_[is_augmented ? start : store_index - 1];
+    const auto entry = creators_.find(load.argument);
+    return load.operation == "LOAD_FAST" && entry != creators_.end() ? entry->second : "";
   }
 
   void add_load(std::string_view operation, std::uint32_t argument) {
@@ -112,7 +177,8 @@ class ReferenceDecoder {
     } else if (operation == "STORE_DEREF") {
       references_.push_back({PythonUse::WriteClosure});
     } else if (operation == "STORE_ATTR" || operation == "DELETE_ATTR") {
-      references_.push_back({PythonUse::WriteAttribute, {get_name(argument)}});
+      references_.push_back(
+          {PythonUse::WriteAttribute, {get_name(argument)}, get_target_creator(index)});
     } else if ((operation == "STORE_SUBSCR" || operation == "DELETE_SUBSCR") &&
                !follows(2, "LOAD_FAST") && !follows(1, "LOAD_FAST_LOAD_FAST")) {
       references_.push_back({PythonUse::WriteItem});
@@ -122,6 +188,8 @@ class ReferenceDecoder {
   std::vector<std::string> names_;
   std::vector<std::string> variables_;
   std::vector<Instruction> instructions_;
+  std::size_t parameter_count_;
+  std::map<std::uint32_t, std::string> creators_;  // By variable; see PythonReference::creator.
   std::vector<PythonReference> references_;
   std::string module_;  // Of the latest import.
   bool is_in_chain_ = false;

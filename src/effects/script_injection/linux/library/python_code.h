@@ -23,6 +23,8 @@ enum class PythonUse : std::uint8_t {
 struct PythonReference {
   PythonUse use = PythonUse::Name;
   NameChain chain;
+  // For WriteAttribute: the global whose call has given each value of the written local variable.
+  std::string creator{};
 };
 
 // Returns false if the interpreter's bytecode is unknown.

@@ -130,7 +130,7 @@ class EvaluationCheck {
 
   void check_code(const Object& code, bool is_outermost) {
     for (const PythonReference& reference : list_references(code)) {
-      const auto& [use, chain] = reference;
+      const auto& [use, chain, creator] = reference;
       if (use == PythonUse::Definition && is_outermost) {
         defined_names_.insert(chain.front());
       } else if (use == PythonUse::Name) {

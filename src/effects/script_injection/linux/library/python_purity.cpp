@@ -21,7 +21,10 @@ bool is_mutator(std::string_view name) {
 }
 
 bool is_pure_export(const Object& value) {
-  return is_pure_module(get_text(value, "__module__")) &&
+  // A client may use what the service has imported from the second group, but not import it.
+  const std::string module = get_text(value, "__module__");
+  return (is_pure_module(module) ||
+          contains_word(" _struct html ipaddress urllib.parse zlib ", module)) &&
          !contains_word(
              " Formatter attrgetter clock_settime clock_settime_ns methodcaller seed "
              "update_wrapper wraps ",
@@ -57,6 +60,21 @@ Object find_attribute(const Object& value, const std::string& name) {
     if (member && member.get() != python.none) return member;
   }
   return {};
+}
+
+bool is_logging(const Object& root, const NameChain& chain) {
+  return root.get_type_name().ends_with("Logger") ||
+         (root.get_type_name() == "module" && get_text(root, "__name__") == "logging" &&
+          chain.size() == 2 &&
+          contains_word(
+              " DEBUG ERROR INFO WARNING critical debug error exception getLogger info log"
+              " warning ",
+              chain[1]));
+}
+
+// Whether writing the attribute of a new instance of `type` runs no code.
+bool is_plain_field(const Object& type, const std::string& name) {
+  return type && type.is_class() && find_attribute(type, name).get_type_name() != "property";
 }
 
 bool is_container(const Object& value) {
@@ -185,12 +203,12 @@ bool PurityTest::is_pure_function(const Object& function) {
 bool PurityTest::is_pure_code(const Object& code, const Object& globals, bool has_closure) {
   const bool is_constructor = get_text(code, "co_name").ends_with("init__");
   bool reads_shared_state = false;
-  for (const auto& [use, chain] : list_references(code)) {
+  for (const auto& [use, chain, creator] : list_references(code)) {
     bool is_pure = true;
     if (use == PythonUse::Name || use == PythonUse::Global) {
       const Object value = find_global(globals, chain.front());
       reads_shared_state |= value && !value.get_type_name().ends_with("_method");
-      is_pure = value.get_type_name().ends_with("Logger") || is_pure_chain(value, chain);
+      is_pure = is_logging(value, chain) || is_pure_chain(value, chain);
     } else if (use == PythonUse::Variable && chain.front() == "self" && !is_constructor) {
       reads_shared_state = true;
       is_pure = chain.size() < 2 || !is_mutator(chain.back());
@@ -198,7 +216,8 @@ bool PurityTest::is_pure_code(const Object& code, const Object& globals, bool ha
       is_pure = is_pure_module(chain.front());
     } else {
       is_pure = use != PythonUse::WriteGlobal && (use != PythonUse::WriteClosure || !has_closure) &&
-                (use != PythonUse::WriteAttribute || is_constructor) &&
+                (use != PythonUse::WriteAttribute || is_constructor ||
+                 is_plain_field(find_global(globals, creator), chain.front())) &&
                 (use != PythonUse::WriteItem || !reads_shared_state);
     }
     if (!is_pure) return false;
