@@ -6,6 +6,7 @@
 #include "network_hooks/linux/admission.bpf.h"
 #include "network_hooks/linux/bind_permission.bpf.h"
 #include "network_hooks/linux/capture.bpf.h"
+#include "network_hooks/linux/connection_state.bpf.h"
 #include "network_hooks/linux/packet_owner.bpf.h"
 #include "network_hooks/linux/selector_updates.bpf.h"
 #include "network_hooks/linux/waiting_input.bpf.h"
@@ -374,6 +375,7 @@ int query_connection(struct __sk_buff* skb) {
                                              connection->rcv_nxt};
       query.state.head_record_number =
           has_state && state->is_anchored ? state->saved_head_cursor : head_cursor;
+      describe_acknowledgements(full_socket, connection, &query.state);
     }
   }
   bpf_sk_release(socket);
