@@ -251,7 +251,7 @@ class Observer {
       return is_systemd_server_ ? follow_socket_unit() : make_error("the service has no process");
     }
     const std::vector<ListeningSocket> all_sockets =
-        find_listening_sockets(processes, &tcp_sockets_);
+        find_listening_sockets(processes, &tcp_sockets_, &udp_sockets_);
     TOCSIN_ASSIGN_OR_RETURN(sockets,
                             select_listeners(all_sockets, settings_.value(), ephemeral_ports_));
     had_tcp_listener_ = std::ranges::count(sockets, Protocol::Tcp, &ListeningSocket::protocol) != 0;
@@ -374,6 +374,7 @@ class Observer {
   std::optional<Server> server_;
   Predecessor predecessor_;  // The latest server, also after its end.
   TcpSocketCache tcp_sockets_;
+  SocketCache udp_sockets_;
   std::vector<std::string> activated_programs_;
   State state_;
   bool is_detached_ = false;
