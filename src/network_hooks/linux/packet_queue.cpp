@@ -15,6 +15,7 @@ extern "C" {
 #include "network_hooks/linux/netlink_socket.h"
 #include "network_hooks/linux/service_memory.h"
 #include "platform/files.h"
+#include "platform/linux/process/process_control.h"
 
 namespace tocsin {
 namespace {
@@ -27,6 +28,7 @@ constexpr int kMaxBindAttemptCount = 64;
 constexpr std::uint32_t kMaxQueueLength = 32768;
 constexpr int kSocketBufferBytes = 8 << 20;   // The kernel doubles it.
 constexpr int kRepeatBufferBytes = 64 << 20;  // For all that a guard can hold.
+constexpr int kPriorityAttribute = 21;        // NFQA_PRIORITY, which the library's header lacks.
 
 using MessageBuffer = std::array<nlmsghdr, 16>;
 
@@ -88,8 +90,9 @@ void PacketQueue::unbind_socket() {
   send_verdicts();
 }
 
+// The firewall passes a packet with its service's tag, unless another service gets a copy too.
 void PacketQueue::accept_packet(std::uint32_t packet_id, std::uint32_t mark, ByteView replacement) {
-  add_verdict(NFQNL_MSG_VERDICT, packet_id, NF_ACCEPT, mark, replacement);
+  add_verdict(NFQNL_MSG_VERDICT, packet_id, NF_REPEAT, mark, replacement);
 }
 
 void PacketQueue::accept_packets_up_to(std::uint32_t packet_id) {
@@ -114,7 +117,9 @@ void PacketQueue::add_verdict(int message_type, std::uint32_t packet_id, int ver
   verdicts_.resize(offset + sizeof(MessageBuffer) + replacement.size());
   nlmsghdr* message = nfq_nlmsg_put(&verdicts_[offset], message_type, number_);
   nfq_nlmsg_verdict_put(message, static_cast<int>(packet_id), verdict);
-  if (mark != 0) nfq_nlmsg_verdict_put_mark(message, mark);
+  static const bool can_set_priority = is_kernel_at_least("5.18");
+  if (mark != 0)
+    mnl_attr_put_u32(message, can_set_priority ? kPriorityAttribute : int{NFQA_MARK}, htonl(mark));
   if (!replacement.empty())
     nfq_nlmsg_verdict_put_pkt(message, replacement.data(), replacement.size());
   verdicts_.resize(offset + get_message_bytes(*message).size());

@@ -148,12 +148,19 @@ struct ServiceCounters {
   __u64 server_failure_time_ns;  // At that time, of the server itself, or 0.
 };
 
+// Written by the loader. See NetworkAttachment.
+struct AcceptLimits {
+  __u32 max_connection_count;
+  __u32 max_connections_per_minute;
+};
+
 struct ServiceControl {
   struct ServicePolicy policy;
   __u32 handled_request_number;  // The loader writes it. See RelayRequest.
   // The loader sets it while it queues the held packets again. Through an open gate they would all
   // pass at once, and overflow their socket.
   __u32 queues_all_input;
+  struct AcceptLimits accept_limits;
   struct ServiceCounters counters __attribute__((aligned(128)));
   struct BypassTable bypass __attribute__((aligned(128)));
   // While the guard releases held datagrams, this many new ones are queued behind them, until that

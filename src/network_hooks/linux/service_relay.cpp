@@ -43,6 +43,8 @@ std::uint32_t ServiceRelay::get_service_id() const {
 Result<FileDescriptor> ServiceRelay::attach_guard(const NetworkAttachment& attachment) {
   channel_.reset();
   std::atomic_ref(maps_.control->queues_all_input).store(0);  // A loader may have died with it set.
+  maps_.control->accept_limits = {attachment.max_connection_count,
+                                  attachment.max_connections_per_minute};
   cgroup_directory_ = attachment.cgroup_directory;
   TOCSIN_ASSIGN_OR_RETURN(
       network, open_namespace(

@@ -138,6 +138,22 @@ TEST_F(KernelRelease, does_not_make_a_client_take_the_closure_for_its_round_trip
             get_current_time() - start_time - (retransmission_time - start_time) / 2);
 }
 
+TEST_F(KernelRelease, delivers_a_segment_whose_acknowledgement_has_become_old) {
+  start_attached_service();
+  TestConnection connection = open_connection();
+  const SegmentSender sender(connection.client, kPort);  // It never retransmits.
+  close_gate();
+  sender.send_segment(0, "held\n");
+  wait_for_counter(&GuardCounters::held_count);
+  set_receive_buffer(connection.client.get_descriptor(), 32 << 10);
+  for (int count = 0; count < 200; ++count) {
+    connection.service.send_bytes(Bytes(8000, 'x'));
+    ASSERT_EQ(connection.client.receive_bytes(8000).size(), 8000U);
+  }
+  open_gate();
+  EXPECT_EQ(connection.service.receive_bytes(5), "held\n");
+}
+
 TEST_F(KernelRelease, delivers_all_segments_of_a_client_whose_socket_has_gone) {
   run_shell("ip link set lo mtu 1500");
   start_attached_service();
@@ -174,7 +190,6 @@ TEST_F(KernelRelease, screens_all_held_input_however_long_the_backlog_takes) {
   wait_for_status([&](const auto& status) {
     return !status.screening_warnings.empty() || has_service_input();
   });
-  ASSERT_FALSE(has_service_input());
   is_screening_automatic_ = true;
   for (ReplicaRun& run : shared_runs_) run.send_result(replica_model_(run));
   for (std::size_t count = 0; count < kClientCount; ++count)

@@ -160,10 +160,14 @@ void DeliveryQueue::deliver_burst(const Key& key, Receiver& receiver, TimePoint 
     return timer_.start();
   }
   receiver.absence_time.reset();
+  // Retransmissions that overtook the queue would exceed those limits.
+  if (protocol == Protocol::Tcp && accept_limiter_.has_limit() && packet->was_held())
+    start_ordering(Protocol::Tcp);
   DatagramWindow datagram_window(*socket, pending_bytes);
   for (; packet != nullptr; packet = find_valid_packet(receiver, current_time)) {
     if (protocol == Protocol::Udp ? !datagram_window.reserve_capacity(packet->get_header())
-                                  : !receiver.connection_window.has_capacity(*socket))
+                                  : !receiver.connection_window.has_capacity(*socket) ||
+                                        !accept_limiter_.has_capacity(relay_, current_time))
       return;
     accept_first_packet(receiver, current_time);
   }
@@ -185,6 +189,8 @@ void DeliveryQueue::accept_first_packet(Receiver& receiver, TimePoint current_ti
   packet.accept();
   receiver.connection_window.add_handshake(location.flow, location.interface_index,
                                            relay_.get_last_request_number(), current_time);
+  accept_limiter_.add_connection(location, relay_.get_last_request_number(), current_time);
+  if (accept_limiter_.has_limit()) start_ordering(Protocol::Tcp);
   if (!was_held) return;
   service_.screening.handle_backlog_release(kFirstRequestDelay);
   if (!receiver.connection_window.is_mostly_unanswered()) start_ordering(Protocol::Tcp);

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 
+#include "guard/kernel/linux/accept_limiter.h"
 #include "guard/kernel/linux/connection_requests.h"
 #include "guard/kernel/linux/relay_client.h"
 #include "network_hooks/linux/receiver_window.h"
@@ -63,6 +64,7 @@ class DeliveryQueue {
   ServiceControl& control_;
   Handlers handlers_;
   std::map<Key, Receiver> receivers_;
+  AcceptLimiter accept_limiter_{control_.accept_limits};
   TimePoint burst_time_;            // When a held datagram was last accepted.
   std::uint32_t burst_number_ = 0;  // Of that request.
   EventLoop::Timer timer_;

@@ -21,8 +21,10 @@ using SocketMemoryInfo = std::array<std::uint32_t, SK_MEMINFO_VARS>;
 // It also matches a socket without an interface.
 inline constexpr std::uint32_t kLoopbackInterfaceIndex = 1;
 // netinet/tcp.h has these, and conflicts with linux/tcp.h.
+inline constexpr std::uint8_t kTcpEstablishedState = 1;
 inline constexpr std::uint8_t kTcpSynSentState = 2;
 inline constexpr std::uint8_t kTcpSynReceivedState = 3;
+inline constexpr std::uint8_t kTcpCloseWaitState = 8;
 inline constexpr std::uint8_t kTcpListenState = 10;
 
 struct DiagnosticsRequest {

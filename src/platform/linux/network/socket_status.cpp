@@ -36,6 +36,9 @@ SocketStatus parse_status(const nlmsghdr* reply, Protocol protocol) {
   } else {
     const auto information = read_diagnostics_attribute<tcp_info>(reply, INET_DIAG_INFO);
     status.kind = summary.idiag_state == kTcpSynReceivedState ? Kind::Handshake : Kind::Connection;
+    status.is_closed = !status.has_descriptor && status.kind == Kind::Connection &&
+                       summary.idiag_state != kTcpEstablishedState &&
+                       summary.idiag_state != kTcpCloseWaitState;
     status.received_bytes = information.tcpi_bytes_received;
     status.unread_bytes = summary.idiag_rqueue;
     status.acknowledged_bytes = information.tcpi_bytes_acked;

@@ -25,6 +25,7 @@ struct SocketStatus {
   std::size_t used_capacity = 0;
   std::size_t capacity = 0;
   // The remaining members describe a connection.
+  bool is_closed = false;  // It has sent its FIN, and no process has it.
   std::uint64_t received_bytes = 0;
   std::size_t unread_bytes = 0;
   std::uint64_t acknowledged_bytes = 0;  // Of its output.
