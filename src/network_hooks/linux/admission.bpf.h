@@ -4,6 +4,7 @@
 #include "network_hooks/linux/capture.bpf.h"
 #include "network_hooks/linux/service_lookup.bpf.h"
 #include "network_hooks/linux/waiting_input.bpf.h"
+#include "process_hooks/linux/service_starts.bpf.h"
 
 enum Admission { kServe, kBypass, kScreen, kHold };
 
@@ -24,10 +25,21 @@ static __always_inline int is_enforced(const struct Service* service) {
   return service->time_ns >= service->control->policy.enforce_time_ns;
 }
 
+// Whether the service may run a build on which the known alerts have not been checked.
+static __always_inline int has_unchecked_start(const struct Service* service) {
+  const __u64 checked_start_ns = service->control->policy.checked_start_ns;
+  if (checked_start_ns > service->time_ns) return 0;  // It has no alerts.
+  const __u64* start_time_ns = bpf_map_lookup_elem(&service_starts, &service->id);
+  if (!start_time_ns || *start_time_ns <= checked_start_ns) return 0;
+  service->control->counters.start_time_ns = *start_time_ns;
+  return 1;
+}
+
 // Whether every client's input is served at once.
 static __always_inline int is_unrestricted(const struct Service* service) {
   const struct ServicePolicy* policy = &service->control->policy;
-  return policy->is_started && !policy->has_filters && service->time_ns < policy->open_deadline_ns;
+  return policy->is_started && !policy->has_filters &&
+         service->time_ns < policy->open_deadline_ns && !has_unchecked_start(service);
 }
 
 // Acknowledgements always pass, so replies keep flowing. A reset is queued so that
@@ -59,8 +71,12 @@ static __always_inline enum Admission admit_packet(const struct Service* service
   if (!policy->is_started) return kHold;
   const int can_screen =
       classify_port(policy, packet->protocol, packet->flow.service_port) == kScreenedPort;
-  const int is_cut_off = service->time_ns >= policy->open_deadline_ns &&
-                         !contains_client(&policy->exempt_networks, &packet->flow);
+  const int has_no_lease = service->time_ns >= policy->open_deadline_ns;
+  const int is_unchecked = has_input(packet) && has_unchecked_start(service);
+  const int is_exempt =
+      (has_no_lease || is_unchecked) && contains_client(&policy->exempt_networks, &packet->flow);
+  if (is_unchecked && !is_exempt) return kHold;
+  const int is_cut_off = has_no_lease && !is_exempt;
   if (is_cut_off && !(policy->screens_without_lease && can_screen)) return kHold;
   if (!(is_cut_off || policy->has_filters) || !can_screen || !has_input(packet)) return kServe;
   if (is_cut_off || !is_bypassed(&service->control->bypass, packet, service->time_ns))
@@ -152,14 +168,14 @@ static __noinline int enforce_policy(const struct Service* service, struct __sk_
   struct ServiceCounters* counters = &service->control->counters;
   const enum Admission admission = admit_packet(service, skb, packet);
   const int has_verdict = has_guard_verdict(service, skb);
+  if (is_denied(service, skb, packet)) {
+    __sync_fetch_and_add(&counters->denied_count, 1);
+    return 0;
+  }
   if (!is_enforced(service)) {
     if (admission == kHold && !(packet->tcp_flags & (kTcpSyn | kTcpReset)))
       __sync_fetch_and_add(&counters->would_hold_count, 1);
     return 1;
-  }
-  if (is_denied(service, skb, packet)) {
-    __sync_fetch_and_add(&counters->denied_count, 1);
-    return 0;
   }
   if (admission == kBypass && !has_verdict && packet->payload_length)
     __sync_fetch_and_add(&counters->bypassed_packet_count, 1);

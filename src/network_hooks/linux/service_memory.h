@@ -115,6 +115,7 @@ struct PacketTail {
 struct ServicePolicy {
   __u64 enforce_time_ns;         // Until then the service is only observed.
   __u64 open_deadline_ns;        // Of the lease or of an override.
+  __u64 checked_start_ns;        // After a later entry of service_starts, input waits.
   __u64 resume_time_ns;          // Faults up to then freeze nothing.
   __u64 recovery_time_ns;        // Crashes up to then hold no connection.
   __u64 connection_deadline_ns;  // Until then SYNs are queued, unless they may bypass the guard.
@@ -146,6 +147,7 @@ struct ServiceCounters {
   __u64 freeze_time_ns;          // Of the latest fault that has sent a record to kSpareRing.
   __u64 crash_time_ns;           // Of the latest crash that has held a connection.
   __u64 server_failure_time_ns;  // At that time, of the server itself, or 0.
+  __u64 start_time_ns;           // Of the latest start that has held input.
 };
 
 // Written by the loader. See NetworkAttachment.

@@ -107,7 +107,7 @@ class Attachment {
     if (service_.settings.mode == GuardMode::Observe) return Admission::Serve;
     const Admission admission = service_.gate.admit_client(
         service_.settings, get_client_endpoint(header.flow).address(), get_current_time());
-    if (admission == Admission::Hold) return admission;
+    if (admission == Admission::Hold || awaits_start_check(header)) return Admission::Hold;
     if (!find_screened_listener(header))
       return admission == Admission::Screen ? Admission::Hold : Admission::Serve;
     if (is_bare_syn(header) || (admission == Admission::Serve && service_.filters.empty()))
@@ -139,6 +139,15 @@ class Attachment {
  private:
   [[nodiscard]] Admission admit_packet(const QueuedPacket& packet) const {
     return admit_packet(packet.get_header(), service_.has_backend() || is_drained(packet));
+  }
+
+  // As the kernel's has_unchecked_start.
+  [[nodiscard]] bool awaits_start_check(const PacketHeader& header) const {
+    return load_shared(rings_.get_control().counters.start_time_ns) >
+               to_kernel_time(service_.gate.checked_start_time) &&
+           !is_bare_syn(header) &&
+           !contains_address(service_.settings.exempt_networks,
+                             get_client_endpoint(header.flow).address());
   }
 
   // Whether the packet is for a connection that a draining service accepted before its stop.

@@ -62,6 +62,7 @@ void write_service_policy(const InspectionContext& context, const PortTable& por
   store_shared(policy.has_filters, !context.filters.empty());
   store_shared(policy.open_deadline_ns,
                to_kernel_time(std::max(gate.lease_deadline, gate.override_deadline)));
+  store_shared(policy.checked_start_ns, to_kernel_time(gate.checked_start_time));
   store_shared(policy.is_started, gate.has_filters);
   store_shared(policy.enforce_time_ns, get_enforce_time(settings));
 }
