@@ -17,6 +17,7 @@ namespace {
 constexpr Duration kMaxBuildSwitchDelay = std::chrono::seconds(3);
 // Most first builds are recorded sooner, and then need only one catch-up.
 constexpr Duration kMaxRecordingWait = std::chrono::seconds(3);
+constexpr Duration kReleasePollInterval = std::chrono::milliseconds(100);
 constexpr Duration kLoadRetryDelay = std::chrono::seconds(1);
 
 // The policy decides what is a violation, so a filter or a refutation holds under one policy only.
@@ -66,7 +67,7 @@ ProtectedService::ProtectedService(const HostContext& context, FilterCatalog& ca
                   }) {
   if (config_.guard.data_path == DataPath::Kernel) stop_reason_ = kUnrecordedStopReason;
   if (config_.target.is_set())
-    start_timer(recording_timer_, kMaxRecordingWait, &ProtectedService::serve_unrecorded_build);
+    start_timer(announcement_timer_, kMaxRecordingWait, &ProtectedService::serve_unrecorded_build);
   send_checked_start();
   record_config();
   set_gate_override({});  // A detached guard may still have one from the previous agent.
@@ -104,7 +105,8 @@ Result<> ProtectedService::connect_live_service(const Config& host_config) {
             record_stop_reason(reason);
           },
       .on_exec_query = std::bind_front(&ProtectedService::handle_exec_query, this),
-      .on_effect = std::bind_front(&ProtectedService::handle_effect, this)};
+      .on_effect = std::bind_front(&ProtectedService::handle_effect, this),
+      .on_release = std::bind_front(&ProtectedService::release_build_files, this)};
   TOCSIN_ASSIGN_OR_RETURN(
       live, config_.guard.data_path == DataPath::Kernel
                 ? context_.attacher.attach_service(config_, std::move(settings), handlers)
@@ -142,6 +144,7 @@ void ProtectedService::update_config(ServiceConfig config) {
 
 void ProtectedService::handle_ready(RunningService service) {
   service.build_id = compute_policy_build_id(service.build_id, config_.call_policy);
+  release_timer_.reset();
   deferred_start_.reset();
   is_backend_pending_ = false;
   // A crash can restart the service into a newly installed build. Its analysis needs the old one.
@@ -157,7 +160,8 @@ void ProtectedService::serve_build(const RunningService& service) {
   const bool is_extension = is_new_build && pool_ && stop_reason_.empty() &&
                             last_start_->process_id == service.process_id &&
                             service.replica_spec.extends_build(last_start_->replica_spec);
-  if (is_new_build && pool_ && last_start_->process_id != service.process_id)
+  if (last_start_ && last_start_->build_id != service.build_id &&
+      last_start_->process_id != service.process_id)
     previous_build_end_time_ = stop_time_;
   last_start_ = service;
   if (first_start_unix_ns_ == 0) first_start_unix_ns_ = get_unix_time_ns();
@@ -175,6 +179,7 @@ void ProtectedService::serve_build(const RunningService& service) {
     screening_.set_bypass_description({});
     is_seed_data_outdated_ = false;
     start_pool();
+    is_announced_ = true;
     on_build_changed_(is_extension);
   } else {
     follow_replica_spec();
@@ -204,18 +209,18 @@ void ProtectedService::open_pending_backend() {
 void ProtectedService::serve_unrecorded_build() {
   if (last_start_) return;
   if (stop_reason_ != kUnrecordedStopReason || config_.guard.mode != GuardMode::Enforce) {
-    return start_timer(recording_timer_, kMaxRecordingWait / 3,
+    return start_timer(announcement_timer_, kMaxRecordingWait / 3,
                        &ProtectedService::serve_unrecorded_build);
   }
   if (catalog_.may_have_filters()) return;
-  is_served_unrecorded_ = true;
+  is_announced_ = true;
   on_build_changed_(false);
   send_checked_start();
 }
 
 std::optional<BuildId> ProtectedService::get_announced_build() const {
-  if (last_start_) return last_start_->build_id;
-  return is_served_unrecorded_ ? std::optional(BuildId()) : std::nullopt;
+  if (!is_announced_) return std::nullopt;
+  return last_start_ ? last_start_->build_id : BuildId();
 }
 
 void ProtectedService::send_checked_start() {
@@ -223,17 +228,28 @@ void ProtectedService::send_checked_start() {
   const bool has_alerts = catalog_.has_alerts();
   context_.guard.set_checked_start(config_.name,
                                    has_alerts ? checked_start_time_ : TimePoint::max(),
-                                   is_served_unrecorded_ && !has_alerts);
+                                   is_announced_ && !last_start_ && !has_alerts);
 }
 
 void ProtectedService::record_alert() {
   const bool had_alerts = catalog_.has_alerts();
   catalog_.record_alert_check();
-  if (had_alerts) return;
-  send_checked_start();
-  // Without a build the overlay must only relay the alert. It may be the caller.
-  if (std::exchange(is_served_unrecorded_, false) && !last_start_)
-    start_timer(recording_timer_, {}, &ProtectedService::withdraw_unrecorded_build);
+  if (!had_alerts) send_checked_start();
+  // Without replicas the overlay must only relay the alert. It may be the caller.
+  if (!pool_ && std::exchange(is_announced_, false))
+    start_timer(announcement_timer_, {}, &ProtectedService::withdraw_build);
+}
+
+void ProtectedService::release_build_files() {
+  if (!last_start_) return;
+  if (!pending_checks_.empty() || (detector_ && detector_->is_analysing()))
+    return start_timer(release_timer_, kReleasePollInterval,
+                       &ProtectedService::release_build_files);
+  abandon_checks();
+  fail_waiting_checks();
+  screening_.stop_screeners();
+  ledger_.release_files();
+  last_start_->replica_spec = pool_spec_ = {};
 }
 
 void ProtectedService::defer_build(RunningService service, Duration delay) {
@@ -286,7 +302,7 @@ void ProtectedService::start_pool() {
 }
 
 Result<FileDescriptor> ProtectedService::start_screener() {
-  if (!last_start_) return make_error("service={} has not started", config_.name);
+  if (!pool_) return make_error("service={} has not started", config_.name);
   return screening_.start_screener(
       make_pool_options(config_, last_start_->replica_spec).replica_spec);
 }

@@ -64,7 +64,7 @@ class ProtectedService {
 
   [[nodiscard]] const ServiceConfig& get_config() const { return config_; }
   [[nodiscard]] FilterCatalog& get_catalog() const { return catalog_; }
-  // Null until the service has started once.
+  // Null until the service has started once, and after an attached one has stayed stopped.
   [[nodiscard]] WorkerPool* get_pool() const { return pool_.get(); }
   [[nodiscard]] Detector* get_detector() const { return detector_.get(); }
   // The counters of these two include those of earlier pools and detectors.
@@ -145,7 +145,8 @@ class ProtectedService {
   void serve_build(const RunningService& service);
   void open_pending_backend();
   void serve_unrecorded_build();
-  void withdraw_unrecorded_build() { on_build_changed_(false); }
+  void release_build_files();
+  void withdraw_build() { on_build_changed_(false); }
   void send_checked_start();
   void record_alert();
   void record_stop_reason(const std::string& reason);
@@ -204,14 +205,15 @@ class ProtectedService {
   std::optional<std::string> deferred_crash_reason_;  // While requested libraries are awaited.
   Timer replacement_timer_;                           // Set while the pool is outdated.
   Timer library_timer_;
-  Timer recording_timer_;
+  Timer announcement_timer_;
+  Timer release_timer_;
   Timer review_timer_;
   std::set<BugId> unreviewed_bugs_;  // A violation in the live service removes one.
   Timer repair_timer_;               // Set while the pool has failed.
   std::string test_result_ = "untested";
   TimePoint gate_override_;
-  TimePoint checked_start_time_;  // RunningService::start_time of the latest served start.
-  bool is_served_unrecorded_ = false;
+  TimePoint checked_start_time_;          // RunningService::start_time of the latest served start.
+  bool is_announced_ = false;             // Without a pool, only until the next alert.
   WorkerPoolStatus earlier_pool_status_;  // For its counters.
   DetectorCounters earlier_detector_counters_;
   DetectorCounters repeated_detector_counters_;  // What detector_ took over from its predecessor.

@@ -17,6 +17,10 @@ class ServiceScreening {
 
   // Call it whenever the replicas change. start_screener must then get an equivalent spec.
   void prepare_screener(const OpaqueReplicaSpec& spec);
+  void stop_screeners() {
+    launcher_.discard_standby();
+    guard_.discard_verdicts(service_);
+  }
   [[nodiscard]] Result<FileDescriptor> start_screener(const OpaqueReplicaSpec& spec);
   // Forwarded input has reached a bug whose filter is enforced. An empty description clears that.
   void set_bypass_description(std::string description);

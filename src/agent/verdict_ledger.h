@@ -32,6 +32,8 @@ class VerdictLedger {
 
   // Call it whenever the replicas have changed. Every alert is then checked again.
   void set_replicas(const BuildId& build_id, OpaqueReplicaSpec spec);
+  // Until set_replicas, no package can be looked up.
+  void release_files() { spec_ = {}; }
   void record_verdict(const AlertId& alert_id, const CheckResult& result);
 
   // Declares that the build has none of the bugs of these alerts, or withdraws every declaration.

@@ -92,12 +92,7 @@ Result<> impose_policy(const Policy& policy, const PolicyState& state, Config& c
       settings.gate_policy = rule.gate_policy.value_or(settings.gate_policy);
       settings.exempt_networks = rule.exempt_networks.value_or(settings.exempt_networks);
     }
-    Result<> result = validate_guard_settings(settings);
-    // A host's own restriction of its clients must not end unnoticed.
-    if (settings.data_path == DataPath::Kernel && !settings.allow.empty() &&
-        settings.mode == GuardMode::Observe && service.guard.mode != GuardMode::Observe)
-      result = make_error(R"(mode="observe" would admit the clients that its `allow` refuses)");
-    if (!result) {
+    if (const Result<> result = validate_guard_settings(settings); !result) {
       errors.push_back(fmt::format("service={}: {}", service.name, result.error().message));
       continue;
     }

@@ -291,12 +291,6 @@ void convert_transparent_command(TableReader& reader, ServiceConfig& service) {
   if (is_local && service.guard.allow.empty())
     service.guard.allow = {parse_ip_network("127.0.0.0/8").value(),
                            parse_ip_network("::1/128").value()};
-  if (!service.guard.allow.empty() && service.guard.mode == GuardMode::Observe) {
-    reader.report_error(
-        "client_address",
-        R"(selects data_path="kernel" since version 0.7.0, where mode="observe" refuses no client: )"
-        R"(restrict them in the service, and replace this key by data_path="kernel")");
-  }
 }
 
 // An attached service keeps its ports, so those of its listeners are its own.

@@ -31,6 +31,8 @@ struct LiveServiceHandlers {
   std::function<void(const ExecQuery&)> on_exec_query;
   // ServiceObserver: a new effect, which is only a reason to replay. These are rate-limited.
   std::function<void(const Effect&)> on_effect{};
+  // ServiceObserver: the service stays stopped, so nothing should keep its build's files open.
+  std::function<void()> on_release{};
 };
 
 // Reports the service's starts, builds, crashes and execs. It never affects the service.

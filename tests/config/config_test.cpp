@@ -149,9 +149,9 @@ TEST(Config, gives_a_transparent_command_the_kernel_path) {
   }
   EXPECT_TRUE(has_error(parse_with_host_keys(table + kCommand + "service_port = 7000"),
                         "make the command bind listen=\"[::]:69\" instead of port=7000"));
-  EXPECT_TRUE(
-      has_error(parse_with_host_keys(kService + "client_address = 'transparent'\nmode = 'observe'"),
-                "refuses no client"));
+  const Config local_config = require_value(
+      parse_with_host_keys(kService + "client_address = 'transparent'\nmode = 'observe'"));
+  EXPECT_EQ(local_config.services.at(0).guard.allow.size(), 2);
   EXPECT_TRUE(has_error(parse_with_host_keys(table + kCommand + "data_path = 'proxy'"),
                         "requires data_path=\"kernel\""));
 }

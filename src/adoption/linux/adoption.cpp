@@ -10,7 +10,6 @@
 #include "adoption/allowed_networks.h"
 #include "adoption/config_editing.h"
 #include "adoption/linux/service_list.h"
-#include "common/template_unit.h"
 #include "config/applied_policy.h"
 #include "discovery/linux/service_names.h"
 #include "loader/linux/control_group.h"
@@ -38,16 +37,6 @@ Result<FileDescriptor> lock_config(const Path& config_path) {
 Result<> check_root(const std::string& unit_name) {
   if (get_effective_identity().user_id == 0) return {};
   return make_error("only root can adopt unit={}", escape_bytes(unit_name));
-}
-
-Result<loader_wire::Response> check_unit(const Path& loader_socket, const std::string& unit_name) {
-  loader_wire::Request request;
-  request.set_action(loader_wire::Request::CHECK);
-  request.mutable_service()->set_name("adoption");
-  request.mutable_service()->set_unit(complete_unit_name(unit_name));
-  return call_loader(loader_socket, request).map([](const LoaderReply& reply) {
-    return reply.response;
-  });
 }
 
 // A table may also name an alias of the unit, or its cgroup.
@@ -114,7 +103,7 @@ Result<AdoptionPlan> plan_adoption(const std::string& unit_name, const AdoptionC
     TOCSIN_RETURN_IF_ERROR(check_allow_setting(choices.allowed_networks, service->guard.allow));
     return AdoptionPlan{plan.unit_name, service->name};
   }
-  if (!has_cgroup_processes(unit.cgroup_directory()) && !is_template_unit(plan.unit_name)) {
+  if (!has_cgroup_processes(unit.cgroup_directory()) && !unit.is_activated()) {
     return make_error(
         "unit={} has no running process; start it, or name its instance (NAME@INSTANCE)",
         plan.unit_name);
@@ -122,6 +111,7 @@ Result<AdoptionPlan> plan_adoption(const std::string& unit_name, const AdoptionC
   if (plan.service_name.empty()) plan.service_name = find_default_name(config, plan.unit_name);
   plan.service_table =
       format_service_table(plan, choices, choices.mode.value_or(GuardMode::Observe));
+  plan.may_be_idle = unit.is_activated();
   plan.observing_table = format_service_table(plan, choices, GuardMode::Observe);
   TOCSIN_ASSIGN_OR_RETURN(text, read_file(config_path));
   TOCSIN_RETURN_IF_ERROR(
@@ -139,7 +129,7 @@ Result<> apply_adoption(const AdoptionPlan& plan, const AdoptionContext& context
   const auto apply_table = [&](const std::string& table) {
     return write_config(context.config_path, append_unit_table(text, plan.unit_name, table))
         .and_then(context.reload_agent)
-        .and_then([&] { return context.wait_until_attached(plan.service_name); });
+        .and_then([&] { return context.wait_until_attached(plan.service_name, plan.may_be_idle); });
   };
   // In enforce mode all input would wait until the observer has recorded the service's build.
   Result<> result = apply_table(plan.observing_table);

@@ -13,7 +13,7 @@ struct AdoptionContext {
   Path config_path;
   std::function<Result<>()> reload_agent;
   // Fails with the reason if the agent does not protect the service soon.
-  std::function<Result<>(const std::string& service_name)> wait_until_attached;
+  std::function<Result<>(const std::string& service_name, bool may_be_idle)> wait_until_attached;
   std::function<bool()> is_agent_running;
 };
 
@@ -28,6 +28,7 @@ struct AdoptionPlan {
   std::string service_name;
   std::string service_table;    // TOML. Empty if the configuration has the unit already.
   std::string observing_table;  // The same in observe mode.
+  bool may_be_idle = false;     // A socket unit starts it, so it needs no process.
 };
 
 // Changes nothing. Fails if the unit does not run, or this kernel cannot attach to it.

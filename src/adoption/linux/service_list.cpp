@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "discovery/linux/service_names.h"
+#include "loader/linux/loader_client.h"
 #include "platform/child_process.h"
 
 namespace tocsin {
@@ -49,6 +50,20 @@ void add_protection(json& description, const ServiceConfig& service, const json&
                       {"is_protected", is_protected}});
 }
 
+// Discovery knows each unit by its full name.
+std::vector<ServiceConfig> resolve_aliases(const Config& config, const json& found_services) {
+  std::vector<ServiceConfig> services = config.services;
+  for (ServiceConfig& service : services) {
+    std::string& unit = service.target.unit;
+    if (unit.empty() || !may_have_attachments(config.loader_socket) ||
+        std::any_of(found_services.begin(), found_services.end(),
+                    [&](const json& found) { return found.at("unit") == unit; }))
+      continue;
+    if (const auto response = check_unit(config.loader_socket, unit)) unit = response->unit();
+  }
+  return services;
+}
+
 }  // namespace
 
 std::set<std::string> list_service_names(const Config& config) {
@@ -60,14 +75,15 @@ std::set<std::string> list_service_names(const Config& config) {
 Result<json> discover_services(const Config& config, const json& agent_services) {
   TOCSIN_ASSIGN_OR_RETURN(found_services, run_discovery_program());
   std::set<std::string> used_names = list_service_names(config);
+  const std::vector<ServiceConfig> services = resolve_aliases(config, found_services);
   for (json& found : found_services) {
-    const auto service = std::ranges::find_if(config.services, [&](const ServiceConfig& entry) {
+    const auto service = std::ranges::find_if(services, [&](const ServiceConfig& entry) {
       const auto& [unit, cgroup] = entry.target;
       const std::string directory = found.at("cgroup").get<std::string>() + '/';
       return unit.empty() ? !cgroup.empty() && directory.starts_with(cgroup + '/')
                           : found.at("unit") == unit;
     });
-    if (service != config.services.end()) {
+    if (service != services.end()) {
       add_protection(found, *service, agent_services);
       continue;
     }

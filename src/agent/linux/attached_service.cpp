@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "common/stop_reasons.h"
+
 namespace tocsin {
 namespace {
 
@@ -118,6 +120,9 @@ LiveServiceHandlers AttachedService::get_observer_handlers() {
     handlers_.on_filter_hit(hit);
   };
   handlers.on_stopped = [this](const std::string& reason) {
+    // The observer's end follows that report, and is no news.
+    if (std::exchange(has_released_files_, reason == kReleasedStopReason)) return;
+    if (has_released_files_) return handlers_.on_release();
     is_running_ = false;
     request_restart_after_crash();
     schedule_location_check();

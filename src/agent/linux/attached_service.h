@@ -62,6 +62,7 @@ class AttachedService final : public ServiceController {
   bool is_attached_ = false;
   bool is_running_ = false;   // According to the observer.
   bool has_crashed_ = false;  // Since the last start.
+  bool has_released_files_ = false;
   std::string error_message_;
   Duration retry_delay_{};
   asio::steady_timer retry_timer_{io_context_};

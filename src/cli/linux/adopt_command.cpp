@@ -40,12 +40,13 @@ std::string find_attachment_error(const json& status, const std::string& service
   return "the agent does not have it";
 }
 
-Result<> wait_until_attached(const AdoptOptions& options, const std::string& service_name) {
+Result<> wait_until_attached(const AdoptOptions& options, const std::string& service_name,
+                             bool may_be_idle) {
   const TimePoint start_time = get_current_time();
   while (true) {
     TOCSIN_ASSIGN_OR_RETURN(status, query_agent(options, {{"command", "status"}}));
     const std::string reason = find_attachment_error(status, service_name);
-    if (reason.empty()) return {};
+    if (reason.empty() || (may_be_idle && reason == kNoProcessStopReason)) return {};
     if (get_current_time() - start_time >=
         (reason == kUnrecordedStopReason ? kRecordingTimeout : kAttachmentTimeout))
       return make_error("service={} is not attached: {}", service_name, escape_bytes(reason, 1024));

@@ -87,11 +87,6 @@ Result<> check_service(toml::table& service, const std::string& unit_name,
                        ConvertedConfig& result) {
   if (service.contains("trusted_proxies"))
     return make_error("it would get the PROXY headers of its trusted_proxies; remove that key");
-  if (service.contains("allow") && service["mode"] == "observe") {
-    return make_error(
-        R"(observe mode would refuse no client; set mode = "enforce", or restrict the clients in )"
-        R"(the service and replace `allow` by client_address = "transparent")");
-  }
   const std::vector<toml::table*> listeners = list_tables(service, "listener");
   const std::int64_t own_port = service["service_port"].value_or(0);
   if (service["client_address"].value_or(std::string_view()).starts_with("proxy-")) {

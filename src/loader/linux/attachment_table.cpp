@@ -8,12 +8,14 @@
 
 #include <thread>
 
+#include "loader/linux/boot_exemptions.h"
 #include "loader/linux/control_group.h"
 #include "loader/linux/systemd_client.h"
 #include "loader/linux/unit_location.h"
 #include "network_hooks/linux/pin_layout.h"
 #include "observer/linux/observer_process.h"
 #include "process_hooks/linux/kernel_abi.h"
+#include "process_hooks/linux/module_holds.h"
 #include "tls_hooks/linux/tls_hooks.h"
 
 namespace tocsin {
@@ -35,9 +37,7 @@ std::vector<ActivatedPort> list_activated_ports(const loader_wire::Attachment& r
         entry.is_udp() ? IPPROTO_UDP : IPPROTO_TCP, {}, static_cast<std::uint16_t>(entry.port())};
     const bool is_ipv4 = entry.address().find(':') == std::string::npos;
     const std::string address = is_ipv4 ? "::ffff:" + entry.address() : entry.address();
-    if (entry.address() == "0.0.0.0" ||
-        inet_pton(AF_INET6, address.c_str(), port.address.data()) == 1)
-      ports.push_back(port);
+    if (inet_pton(AF_INET6, address.c_str(), port.address.data()) == 1) ports.push_back(port);
   }
   return ports;
 }
@@ -76,8 +76,12 @@ Result<> AttachmentTable::load_records() {
   for (const auto& [service_id, record] : records_) {
     // The previous programs then keep the gate, until the agent has named the mode.
     if (!record.has_current_mode()) continue;
-    if (const auto channel = attach_hooks(service_id, -1); !channel)
+    const bool had_gate = has_pinned_gate(service_id);
+    if (const auto channel = attach_hooks(service_id, -1); !channel) {
       spdlog::error("service={}: {}", record.service().name(), channel.error().message);
+    } else if (!had_gate) {
+      restore_boot_exemptions(directories_.pins, service_id, record.boot_exemptions());
+    }
   }
   return {};
 }
@@ -199,8 +203,9 @@ Result<> AttachmentTable::replace_record(ServiceId service_id,
   // These are the observer's arguments.
   if (!has_same_cgroup || !has_same_unit || !has_same_user)
     stop_observer(get_observer_socket_path(service_id));
-  records_.at(service_id) = record;
-  return runtime_records_.save_record(service_id, record);
+  loader_wire::Attachment& current = records_.at(service_id) = record;
+  *current.mutable_boot_exemptions() = previous.boot_exemptions();
+  return runtime_records_.save_record(service_id, current);
 }
 
 Result<FileDescriptor> AttachmentTable::attach_service(const loader_wire::Attachment& record,
@@ -298,6 +303,9 @@ Result<> AttachmentTable::detach_service(ServiceId service_id) {
   // A file that cannot be removed must not keep the gate closed.
   const Result<> removal = remove_enforcement(service_id);
   if (removal) remove_gate_marker(record.unit());
+  // Only an observer can remove the checks that a dead one has left in the service's processes.
+  if (ModuleHolds::has_processes(directories_.pins, service_id))
+    std::ignore = open_observer_channel(service_id);
   stop_observer(get_observer_socket_path(service_id));
   if (network_hooks_) network_hooks_->detach_service(service_id);
   tls_hooks::remove_service(directories_.pins, service_id);
@@ -321,7 +329,24 @@ Result<> AttachmentTable::detach_all_services() {
   return result;
 }
 
+void AttachmentTable::save_boot_exemptions(ServiceId service_id) {
+  loader_wire::Attachment record = records_.at(service_id);
+  if (!record.has_current_mode() || !record.service().is_enforced() ||
+      record.service().is_launched())
+    return;
+  const auto exemptions = read_boot_exemptions(directories_.pins, service_id);
+  if (!exemptions ||
+      exemptions->SerializeAsString() == record.boot_exemptions().SerializeAsString())
+    return;
+  *record.mutable_boot_exemptions() = *exemptions;
+  // After an error the next call tries again.
+  if (persistent_records_.save_record(service_id, record) &&
+      runtime_records_.save_record(service_id, record))
+    records_.at(service_id) = record;
+}
+
 void AttachmentTable::repair_attachments() {
+  for (const auto& [service_id, record] : records_) save_boot_exemptions(service_id);
   drop_ins_.repair_files();
   if (!process_hooks_ || !process_hooks_->restore_links()) return;
   spdlog::warn("restored the links of the process hooks in {}", directories_.pins.native());

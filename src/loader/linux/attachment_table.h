@@ -65,6 +65,7 @@ class AttachmentTable {
   void collect_garbage();
   // Restores the drop-in files and the process hooks' links, and repeats a failed reload of
   // systemd.
+  // Saves the boot exemptions that have changed.
   void repair_attachments();
 
  private:
@@ -74,6 +75,7 @@ class AttachmentTable {
   [[nodiscard]] Result<> replace_record(ServiceId service_id,
                                         const loader_wire::Attachment& record);
   [[nodiscard]] Result<> remove_enforcement(ServiceId service_id);
+  void save_boot_exemptions(ServiceId service_id);
   void remove_gate_marker(const std::string& unit) const;
   [[nodiscard]] bool has_pinned_gate(ServiceId service_id) const;
   [[nodiscard]] Result<FileDescriptor> attach_hooks(ServiceId service_id, int network_namespace);

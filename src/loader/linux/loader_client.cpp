@@ -105,6 +105,16 @@ Result<LoaderReply> call_loader(const Path& socket_path, const loader_wire::Requ
   return receive_reply(socket.get());
 }
 
+Result<loader_wire::Response> check_unit(const Path& socket_path, const std::string& unit_name) {
+  loader_wire::Request request;
+  request.set_action(loader_wire::Request::CHECK);
+  request.mutable_service()->set_name("adoption");
+  request.mutable_service()->set_unit(complete_unit_name(unit_name));
+  return call_loader(socket_path, request).map([](const LoaderReply& reply) {
+    return reply.response;
+  });
+}
+
 struct LoaderCall::Connection : std::enable_shared_from_this<Connection> {
   explicit Connection(asio::io_context& io_context) : socket(io_context) {}
 

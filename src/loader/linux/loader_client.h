@@ -35,6 +35,10 @@ struct LoaderReply {
 [[nodiscard]] Result<LoaderReply> call_loader(const Path& socket_path,
                                               const loader_wire::Request& request);
 
+// Asks for the unit's full name and its cgroup. Blocks until the reply.
+[[nodiscard]] Result<loader_wire::Response> check_unit(const Path& socket_path,
+                                                       const std::string& unit_name);
+
 // One request that does not block. Handlers run from the event loop only, never after destruction,
 // and may destroy the object. Not thread-safe.
 class LoaderCall {

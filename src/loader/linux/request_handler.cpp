@@ -83,6 +83,7 @@ Result<LoaderReply> check_service(AttachmentTable& table, const Attachment& reco
   TOCSIN_RETURN_IF_ERROR(table.load_hooks());
   LoaderReply reply;
   reply.response.set_unit(record.unit());
+  reply.response.set_is_activated(!record.activated_ports().empty());
   reply.response.set_cgroup_directory(record.cgroup_directory());
   return reply;
 }

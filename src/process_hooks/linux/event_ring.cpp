@@ -47,6 +47,12 @@ void EventRing::record_server_end() {
   bpf_map_update_elem(servers_.get(), &service_id_, &record, BPF_ANY);
 }
 
+bool EventRing::has_server_failed() const {
+  ServerRecord record{};
+  bpf_map_lookup_elem(servers_.get(), &service_id_, &record);
+  return record.failure_time_ns != 0;
+}
+
 TimePoint EventRing::read_start_time() const {
   std::uint64_t time_ns = 0;
   bpf_map_lookup_elem(starts_.get(), &service_id_, &time_ns);

@@ -37,6 +37,8 @@ class EventRing {
   void set_server(std::uint32_t process_id);
   // For a process that may have ended before set_server.
   void record_server_end();
+  // Whether the server has ended by a crash or SIGKILL.
+  [[nodiscard]] bool has_server_failed() const;
   // See service_starts.bpf.h.
   [[nodiscard]] TimePoint read_start_time() const;
 

@@ -111,7 +111,6 @@ TEST(ConfigText, refuses_a_service_whose_clients_would_change) {
            {"service_port = 80\nclient_address = 'proxy-v2'", "PROXY header"},
            {"service_port = 80\ntrusted_proxies = ['10.0.0.0/8']", "trusted_proxies"},
            {"service_port = 80\n[[service]]\nname = 'other'", "service=other: no unit"},
-           {"service_port = 80\nmode = 'observe'\nallow = ['::1/128']", "refuse no client"},
            {"command = ['a']", "no such table"}}) {
     EXPECT_THAT(convert_store(head + keys), HasSubstr(reason)) << keys;
   }
