@@ -316,6 +316,7 @@ void complete_attached_service(TableReader& reader, ServiceConfig& service) {
   if (!settings.command.empty() && settings.command.front().empty())
     reader.report_error("command", "the program name is empty");
   settings.service_port = service.guard.listen.port;
+  if (settings.replica.tls) settings.replica.tls->is_port_unknown = settings.service_port == 0;
   for (const ListenerSettings& listener : service.guard.extra_listeners) {
     if (listener.backend_port != 0)
       reader.report_error("listener", R"(backend_port does not apply to data_path="kernel")");
