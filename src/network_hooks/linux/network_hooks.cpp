@@ -7,6 +7,7 @@
 #include <mutex>
 #include <thread>
 
+#include "network_hooks/linux/namespace_watcher.h"
 #include "network_hooks/linux/pin_layout.h"
 #include "network_hooks/linux/service_relay.h"
 #include "platform/clock.h"
@@ -19,6 +20,7 @@ constexpr std::chrono::milliseconds kHealthCheckInterval(500);
 // The data of an epoll event is a service ID, or one of these.
 constexpr std::uint32_t kSampleSource = kServiceIdLimit;
 constexpr std::uint32_t kStopSource = kServiceIdLimit + 1;
+constexpr std::uint32_t kNamespaceSource = kServiceIdLimit + 2;
 
 // One thread serves the guards of all services, one message at a time for each.
 class LoadedNetworkHooks final : public NetworkHooks {
@@ -52,6 +54,9 @@ class LoadedNetworkHooks final : public NetworkHooks {
         relays_.try_emplace(attachment.service_id, *programs_, namespaces_, store_, std::move(maps))
             .first->second;
     close_channel(relay);
+    default_namespaces_[attachment.service_id] =
+        attachment.network_namespace < 0 ? get_inode_number(open_own_network_namespace())
+                                         : read_file_metadata(attachment.network_namespace).inode;
     Result<FileDescriptor> channel = relay.attach_guard(attachment);
     programs_->complete_attachment(attachment.service_id);  // A failure must not open the gate.
     if (!channel) return channel;
@@ -63,6 +68,7 @@ class LoadedNetworkHooks final : public NetworkHooks {
   void detach_service(std::uint32_t service_id) override {
     programs_->remove_service(service_id);
     std::unique_lock lock(mutex_);
+    default_namespaces_.erase(service_id);
     auto entry = relays_.extract(service_id);
     if (!entry) return;
     epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, entry.mapped().get_channel(), nullptr);
@@ -74,8 +80,9 @@ class LoadedNetworkHooks final : public NetworkHooks {
   }
 
  private:
-  [[nodiscard]] Result<> watch_descriptor(int descriptor, std::uint32_t source) const {
-    epoll_event event{EPOLLIN, {.u32 = source}};
+  [[nodiscard]] Result<> watch_descriptor(int descriptor, std::uint32_t source,
+                                          std::uint32_t events = EPOLLIN) const {
+    epoll_event event{events, {.u32 = source}};
     if (epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor, &event) == 0) return {};
     return make_system_error("cannot watch descriptor={}", descriptor);
   }
@@ -92,6 +99,23 @@ class LoadedNetworkHooks final : public NetworkHooks {
     return 0;
   }
 
+  // A unit that creates a namespace at each start fails while the previous one has its interfaces.
+  void release_abandoned_namespaces() {
+    std::set<std::uint64_t> inodes;
+    for (const auto& [inode, network] : namespaces_) {
+      if (!network.expired()) inodes.insert(inode);
+    }
+    for (const auto& [service_id, inode] : default_namespaces_) inodes.erase(inode);
+    const std::set<std::uint64_t> abandoned = namespace_watcher_.select_abandoned(inodes);
+    if (abandoned.empty()) return;
+    std::set<std::uint64_t> kept_cookies;
+    for (const auto& [inode, entry] : namespaces_) {
+      if (const auto network = entry.lock(); network && !abandoned.contains(inode))
+        kept_cookies.insert(network->get_cookie());
+    }
+    for (auto& [service_id, relay] : relays_) relay.remove_queues(kept_cookies);
+  }
+
   void serve_guards() {
     std::array<epoll_event, 64> events{};
     for (TimePoint check_time;;) {
@@ -101,6 +125,7 @@ class LoadedNetworkHooks final : public NetworkHooks {
       for (const epoll_event& event : std::span(events).first(std::max(event_count, 0))) {
         const std::uint32_t source = event.data.u32;
         if (source == kStopSource) return;
+        if (source == kNamespaceSource) release_abandoned_namespaces();
         if (source == kSampleSource) ring_buffer__consume(samples_.get());
         const auto entry = relays_.find(source);
         if (entry != relays_.end() && !entry->second.handle_requests(message_buffer_))
@@ -110,6 +135,7 @@ class LoadedNetworkHooks final : public NetworkHooks {
       check_time = get_current_time() + kHealthCheckInterval;
       const Result<> health = programs_->check_links();
       for (auto& [service_id, relay] : relays_) relay.check_health(health);
+      release_abandoned_namespaces();
     }
   }
 
@@ -119,7 +145,12 @@ class LoadedNetworkHooks final : public NetworkHooks {
   FileDescriptor epoll_{epoll_create1(EPOLL_CLOEXEC)};
   FileDescriptor stop_event_{eventfd(0, EFD_CLOEXEC)};
   std::vector<char> message_buffer_ = std::vector<char>(kMaxRelayMessageBytes);
-  std::mutex mutex_;  // Guards the next two members.
+  std::mutex mutex_;  // Guards the next four members.
+  NamespaceWatcher namespace_watcher_{[this](int descriptor, std::uint32_t events) {
+    std::ignore =
+        watch_descriptor(descriptor, kNamespaceSource, events);  // The health check remains.
+  }};
+  std::map<std::uint32_t, std::uint64_t> default_namespaces_;  // Inode numbers by service ID.
   NamespaceCache namespaces_;
   std::map<std::uint32_t, ServiceRelay> relays_;
   std::thread thread_;

@@ -16,15 +16,6 @@ namespace filesystem = std::filesystem;
 // A service may create namespaces at will, and each costs the loader descriptors and a table.
 constexpr std::size_t kMaxNamespaceCount = 8;
 
-// Unlike a range-based loop, it throws nothing when the directory disappears.
-void visit_directory(const Path& directory,
-                     const std::function<void(const filesystem::directory_entry&)>& visitor) {
-  std::error_code error;
-  for (filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
-       entry.increment(error))
-    visitor(*entry);
-}
-
 template <typename Number>
 Number parse_number(std::string_view text) {
   Number number = 0;
@@ -34,7 +25,7 @@ Number parse_number(std::string_view text) {
 
 void scan_process(pid_t process_id, ProcessScan& scan) {
   constexpr std::string_view kSocketPrefix = "socket:[";
-  const Path directory = Path("/proc") / std::to_string(process_id);
+  const Path directory = find_task_directory(process_id);
   FileDescriptor file(open((directory / "ns/net").c_str(), O_RDONLY | O_CLOEXEC));
   if (file.is_valid() && scan.network_namespaces.size() < kMaxNamespaceCount) {
     const std::uint64_t inode = get_inode_number(file);
@@ -65,6 +56,27 @@ void scan_cgroup(const Path& directory, const std::function<bool(std::uint64_t)>
 }
 
 }  // namespace
+
+bool visit_directory(const Path& directory,
+                     const std::function<void(const filesystem::directory_entry&)>& visitor) {
+  std::error_code error;
+  for (filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
+       entry.increment(error))
+    visitor(*entry);
+  return !error;
+}
+
+Path find_task_directory(pid_t process_id) {
+  const auto is_running = [](const Path& task) {
+    return read_file_metadata(task / "ns/net").inode != 0;
+  };
+  Path directory = Path("/proc") / std::to_string(process_id);
+  if (is_running(directory)) return directory;
+  visit_directory(directory / "task", [&](const filesystem::directory_entry& entry) {
+    if (is_running(entry.path())) directory = entry.path();
+  });
+  return directory;
+}
 
 ProcessScan scan_processes(const Path& cgroup_directory,
                            const std::function<bool(std::uint64_t)>& is_other_service) {

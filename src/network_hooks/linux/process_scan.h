@@ -23,6 +23,14 @@ struct ProcessScan {
   std::map<std::uint64_t, FileDescriptor> network_namespaces;  // By inode number.
 };
 
+// Returns false after an error. Unlike a range-based loop, it throws nothing when the directory
+// disappears.
+bool visit_directory(const Path& directory,
+                     const std::function<void(const std::filesystem::directory_entry&)>& visitor);
+
+// In /proc. A main thread that has exited shows no namespaces or descriptors, but the others do.
+[[nodiscard]] Path find_task_directory(pid_t process_id);
+
 // Skips each descendant cgroup, and those below it, for whose ID is_other_service holds.
 [[nodiscard]] ProcessScan scan_processes(
     const Path& cgroup_directory, const std::function<bool(std::uint64_t)>& is_other_service);

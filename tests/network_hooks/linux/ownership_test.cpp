@@ -1,3 +1,5 @@
+#include <net/if.h>
+
 #include "observer/linux/process_scan.h"
 #include "platform/linux/process/process_control.h"
 #include "tests/network_hooks/linux/ownership_fixture.h"
@@ -238,6 +240,34 @@ TEST_F(KernelOwnership, finds_holds_and_screens_a_multipath_listener) {
   TestConnection attacker = open_connection();
   expect_blocked(attacker, "EXPLOIT\n");
   EXPECT_EQ(get_status().counters.backstop_drop_count, 0U);
+}
+
+class KernelNamespace : public OwnershipFixture {
+ protected:
+  // Starts the service in a new namespace, which has the peer of the test's interface "outer".
+  void start_private_service() {
+    const FileDescriptor host_network(open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC));
+    attach_service();
+    enter_new_network();
+    run_shell(fmt::format("ip link add inner type veth peer outer netns /proc/{}/fd/{}", getpid(),
+                          host_network.get()));
+    start_service();
+    service_socket_.reset();
+    report_service_start();
+    ASSERT_TRUE(wait_until([] {
+      return !require_value(read_file("/proc/thread-self/net/netfilter/nfnetlink_queue")).empty();
+    }));
+    ASSERT_EQ(setns(host_network.get(), CLONE_NEWNET), 0);
+    ASSERT_TRUE(has_interface());
+  }
+
+  static bool has_interface() { return if_nametoindex("outer") != 0; }
+};
+
+TEST_F(KernelNamespace, ends_with_its_last_process) {
+  start_private_service();
+  stop_service();
+  EXPECT_TRUE(wait_until([] { return !has_interface(); }));
 }
 
 class KernelTranslation : public OwnershipFixture, public testing::WithParamInterface<Protocol> {};
