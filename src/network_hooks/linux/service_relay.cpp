@@ -53,10 +53,7 @@ Result<FileDescriptor> ServiceRelay::attach_guard(const NetworkAttachment& attac
                        : FileDescriptor(fcntl(attachment.network_namespace, F_DUPFD_CLOEXEC, 0))));
   default_namespace_ = std::move(network);
   on_activation_ = attachment.on_activation;
-  reservations_ = attachment.activated_ports;
-  if (!reservations_.empty()) TOCSIN_RETURN_IF_ERROR(add_queue(default_namespace_));
-  TOCSIN_RETURN_IF_ERROR(
-      reserve_ports(programs_, maps_.record.attachment_id, *default_namespace_, reservations_));
+  TOCSIN_RETURN_IF_ERROR(set_activated_ports(attachment.activated_ports));
   TOCSIN_RETURN_IF_ERROR(scan_health_ = scan_sockets());
   std::array<int, 2> ends{};
   if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_NONBLOCK | SOCK_CLOEXEC, 0, ends.data()) != 0)
@@ -65,6 +62,13 @@ Result<FileDescriptor> ServiceRelay::attach_guard(const NetworkAttachment& attac
     setsockopt(end, SOL_SOCKET, SO_SNDBUFFORCE, &kChannelBufferBytes, sizeof(int));
   channel_.reset(ends[0]);
   return FileDescriptor(ends[1]);
+}
+
+Result<> ServiceRelay::set_activated_ports(const std::vector<ActivatedPort>& ports) {
+  if (!default_namespace_) return make_error("service_id={} has no namespace", get_service_id());
+  reservations_ = ports;
+  if (!ports.empty()) TOCSIN_RETURN_IF_ERROR(add_queue(default_namespace_));
+  return reserve_ports(programs_, maps_.record.attachment_id, *default_namespace_, ports);
 }
 
 bool ServiceRelay::handle_requests(std::span<char> buffer) {

@@ -24,6 +24,7 @@ class ServiceRelay {
 
   // Finds the service's sockets, and returns the guard's end of a new channel.
   [[nodiscard]] Result<FileDescriptor> attach_guard(const NetworkAttachment& attachment);
+  [[nodiscard]] Result<> set_activated_ports(const std::vector<ActivatedPort>& ports);
   // Handles one message. Returns false once the guard's end has closed. `buffer` has
   // kMaxRelayMessageBytes.
   [[nodiscard]] bool handle_requests(std::span<char> buffer);
