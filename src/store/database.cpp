@@ -189,6 +189,13 @@ Result<> Database::run_transaction(const std::function<Result<>()>& body) {
 
 bool Database::is_read_only() const { return sqlite3_db_readonly(connection_.get(), "main") == 1; }
 
+bool Database::has_moved() const {
+  int has_file_moved = 0;
+  sqlite3_file_control(connection_.get(), "main", SQLITE_FCNTL_HAS_MOVED, &has_file_moved);
+  std::error_code error;
+  return has_file_moved != 0 || (!std::filesystem::exists(path_ + "-wal", error) && !error);
+}
+
 bool Database::has_read_failed() const {
   for (const int operation : {SQLITE_FCNTL_FILE_POINTER, SQLITE_FCNTL_JOURNAL_POINTER}) {
     sqlite3_file* file = nullptr;

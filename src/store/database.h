@@ -73,6 +73,8 @@ class Database {
 
   [[nodiscard]] const std::string& get_path() const { return path_; }
   [[nodiscard]] bool is_read_only() const;
+  // Whether the file has been deleted or replaced, or its log deleted. SQLite would still commit.
+  [[nodiscard]] bool has_moved() const;
   // SQLite reports some failed reads of the file or its log as corruption.
   [[nodiscard]] bool has_read_failed() const;
   // The primary SQLite result code of the latest failure.

@@ -145,6 +145,10 @@ Result<> Store::inspect_log(const Path& path) {
 }
 
 Result<> Store::commit_transaction(const StoreTransaction& transaction) {
+  if (writer_->has_moved()) {
+    return make_error("{} or its log has been deleted or replaced; restart the agent",
+                      writer_->get_path());
+  }
   if (!is_synced_) TOCSIN_RETURN_IF_ERROR(sync_loaded_records());
   return writer_->run_transaction([&]() -> Result<> {
     for (const StoreWrite& write : transaction) {

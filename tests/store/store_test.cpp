@@ -297,5 +297,19 @@ TEST_F(StoreTest, opens_with_intact_records_only_and_writable_after_any_changed_
   }
 }
 
+TEST_F(StoreTest, confirms_no_commit_to_a_deleted_file) {
+  for (const char* suffix : {"", "-wal"}) {
+    commit_alerts(1);
+    // Windows does not delete an open file.
+    if (std::error_code error; !std::filesystem::remove(database_path.string() + suffix, error))
+      continue;
+    const Result<> result =
+        store->commit_transaction(make_alert_transaction(store->allocate_sequence()));
+    ASSERT_FALSE(result);
+    EXPECT_THAT(result.error().message, HasSubstr("deleted or replaced"));
+    reopen_store();
+  }
+}
+
 }  // namespace
 }  // namespace tocsin
