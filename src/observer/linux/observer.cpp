@@ -39,6 +39,9 @@ constexpr Duration kReloadDelay = 100ms;
 constexpr Duration kMinReloadInterval = 2s;
 // A crash handler may fault again, or raise the signal again.
 constexpr Duration kMinCrashInterval = 1s;
+// A restart is shorter than the first, and a client can cause the second kind of stop.
+constexpr Duration kReleaseDelay = 300ms;
+constexpr Duration kReleaseDelayAfterFailure = 2min;
 // After this many successful runs have ended before a first report, no process counts as lasting.
 constexpr std::size_t kMaxMissedRunCount = 3;
 
@@ -88,6 +91,7 @@ class Observer {
       if (ProcessHooks::has_other_layout(options_.pin_directory)) return;
       scan_service();
       filters_->process_events();
+      if (should_release_files()) return agent_.report_stop(std::string(kReleasedStopReason));
       if (std::exchange(has_recorded_, false)) release_free_heap();
     }
   }
@@ -228,6 +232,17 @@ class Observer {
     }
   }
 
+  // The build's open files would keep their volume busy. The loader starts a successor without
+  // them.
+  [[nodiscard]] bool should_release_files() const {
+    if (has_process_ || last_server_id_ == 0 || is_systemd_server_ || agent_.is_lost() ||
+        !predecessor_.launch.activated_sockets.empty() || filters_->is_tracing())
+      return false;
+    const bool has_failed = failure_time_ > listen_time_ || ring_->has_server_failed();
+    return get_current_time() - empty_time_ >=
+           (has_failed ? kReleaseDelayAfterFailure : kReleaseDelay);
+  }
+
   // Whether a stopped service may become ready without a listener event.
   [[nodiscard]] bool may_await_bind() const {
     if (!has_process_) return is_systemd_server_;
@@ -243,12 +258,12 @@ class Observer {
       earliest_reload_time_ = get_current_time() + kMinReloadInterval;
     }
     const std::vector<ServiceProcess> processes = sample_processes(options_.cgroup_directory);
-    has_process_ = !processes.empty();
+    if (std::exchange(has_process_, !processes.empty())) empty_time_ = get_current_time();
     has_server_family_ =
         std::ranges::count(processes, last_family_, &ServiceProcess::arguments_address) != 0;
     if (!has_process_) {
       check_missed_runs();
-      return is_systemd_server_ ? follow_socket_unit() : make_error("the service has no process");
+      return is_systemd_server_ ? follow_socket_unit() : make_error("{}", kNoProcessStopReason);
     }
     const std::vector<ListeningSocket> all_sockets =
         find_listening_sockets(processes, &tcp_sockets_, &udp_sockets_);
@@ -391,6 +406,7 @@ class Observer {
   int last_server_id_ = 0;   // Also after its end.
   TimePoint listen_time_;    // When the latest server was found.
   TimePoint start_time_;     // See RunningService. The latest scan has seen that start's result.
+  TimePoint empty_time_;     // Of the first scan that has found no process, unless has_process_.
   TimePoint activity_time_;  // Of the latest reason for a scan.
   TimePoint scan_time_;
   TimePoint earliest_scan_time_;
