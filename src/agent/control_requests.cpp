@@ -122,6 +122,7 @@ Json describe_check_result(const CheckResult& result) {
          {"site", result.bug.code_location},
          {"filter_id", compute_bug_id(result.bug.type, result.bug.code_location).to_hex()}});
   }
+  if (!result.listener_indices.empty()) description["listener_indices"] = result.listener_indices;
   if (result.is_contained()) description["contained"] = true;
   if (result.gap)
     description["gap"] = {{"kind", to_string(result.gap->kind)}, {"name", result.gap->name}};

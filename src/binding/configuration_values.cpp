@@ -90,6 +90,20 @@ bool names_credential(ByteView label) {
   return std::ranges::any_of(kParts, [&](ByteView part) { return name.find(part) != Bytes::npos; });
 }
 
+bool resembles_digest(ByteView word) {
+  constexpr std::size_t kMinNumberBytes = 8;
+  constexpr std::size_t kMinBase64Bytes = 22;
+  constexpr ByteView kHexDigits = "0123456789abcdefABCDEF";
+  if (word.starts_with("0x") || word.starts_with('#') || word.starts_with('*'))
+    word.remove_prefix(word.starts_with('0') ? 2 : 1);
+  if (word.size() < kMinNumberBytes || word.starts_with('/') ||
+      std::ranges::none_of(word, is_digit))
+    return false;
+  return word.find_first_not_of(kHexDigits) == ByteView::npos ||
+         (word.size() >= kMinBase64Bytes &&
+          (std::ranges::count(word, '$') > 1 || std::ranges::any_of(word, is_upper_case)));
+}
+
 class ValueList {
  public:
   explicit ValueList(const std::function<bool(ByteView)>& is_selected)
@@ -169,9 +183,27 @@ std::vector<ConfigurationText> describe_command_texts(std::span<const Bytes> arg
   }
   for (const ByteView variable : environment) {
     const std::size_t name_bytes = variable.find('=');
-    texts.push_back({Bytes(variable.substr(0, name_bytes)), variable.substr(name_bytes + 1)});
+    texts.push_back(
+        {Bytes(variable.substr(0, name_bytes)), variable.substr(name_bytes + 1), false, true});
   }
   return texts;
+}
+
+bool has_digest(std::span<const ConfigurationText> texts) {
+  constexpr ByteView kDelimiters = " \t\r\n\"',:;=<>(){}[]";
+  return std::ranges::any_of(texts, [&](const ConfigurationText& text) {
+    const Bytes name = to_lower_case(text.name);
+    const auto has_part = [&](ByteView part) { return name.find(part) != Bytes::npos; };
+    if (text.is_variable &&
+        std::ranges::none_of(std::array{"digest", "hash", "login", "pass", "user"}, has_part))
+      return false;
+    const ByteView content = text.content.substr(0, text.content.find("-----BEGIN "));  // PEM.
+    for (std::size_t begin = 0, end = 0; begin < content.size(); begin = end + 1) {
+      end = std::min(content.find_first_of(kDelimiters, begin), content.size());
+      if (resembles_digest(content.substr(begin, end - begin))) return true;
+    }
+    return false;
+  });
 }
 
 bool is_code_file(ByteView path, ByteView content) {
@@ -197,6 +229,34 @@ bool has_code_word(ByteView code, ByteView word, bool is_library) {
                                 (next == code.size() || !is_word_byte(code[next]))))
         return true;
     }
+  }
+  return false;
+}
+
+bool has_immediate_word(ByteView code, ByteView word) {
+  constexpr std::size_t kMaxWordBytes = 32;
+  constexpr std::size_t kWindowBytes = 256;
+  if (word.size() < sizeof(std::uint32_t) || word.size() > kMaxWordBytes) return false;
+  const bool is_wide = word.size() >= sizeof(std::uint64_t);
+  const ByteView head = word.substr(0, is_wide ? sizeof(std::uint64_t) : sizeof(std::uint32_t));
+  for (std::size_t offset = 0; (offset = find_bytes(code, head, offset)) != ByteView::npos;
+       ++offset) {
+    const auto get_byte = [&](std::size_t distance) {
+      return distance <= offset ? static_cast<std::uint8_t>(code[offset - distance]) : 0;
+    };
+    // 81 /7 is cmp r/m32, imm32, here with up to two bytes of address. REX.W b8+r is mov r64,
+    // imm64.
+    const auto is_comparison = [&](std::size_t distance) {
+      return get_byte(distance) == 0x81 && (get_byte(distance - 1) & 0x38) == 0x38;
+    };
+    if (is_wide ? (get_byte(2) & 0xfe) != 0x48 || (get_byte(1) & 0xf8) != 0xb8
+                : !is_comparison(2) && !is_comparison(3) && !is_comparison(4))
+      continue;
+    const ByteView window = code.substr(offset - std::min(offset, kWindowBytes), 2 * kWindowBytes);
+    bool has_rest = true;
+    for (std::size_t begin = head.size(); begin < word.size(); begin += 2)
+      has_rest &= window.find(word.substr(begin, 2)) != ByteView::npos;
+    if (has_rest) return true;
   }
   return false;
 }

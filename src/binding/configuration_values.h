@@ -15,6 +15,7 @@ struct ConfigurationText {
   Bytes name;  // Of the file or variable, or the preceding argument. It labels a line's first word.
   ByteView content;
   bool is_private = false;  // Other users of the host cannot read it, or it is an argument.
+  bool is_variable = false;
 };
 
 // Its position, which is all that an alert says of it, is label_hash and number.
@@ -40,6 +41,10 @@ struct ConfigurationValue {
 [[nodiscard]] std::vector<ConfigurationText> describe_command_texts(
     std::span<const Bytes> arguments, std::span<const Bytes> environment);
 
+// Whether a text holds a word that can be a password's hash: one with the tag of crypt(3) or of
+// RFC 2307, or a long number or base64 text. A variable counts only if its name says so.
+[[nodiscard]] bool has_digest(std::span<const ConfigurationText> texts);
+
 // Whether a file of the service is a program, its source or its manual, and not configuration.
 [[nodiscard]] bool is_code_file(ByteView path, ByteView content);
 
@@ -47,6 +52,9 @@ struct ConfigurationValue {
 // counts, because code holds tables of digits. Go and Rust store constants without delimiters, so a
 // long word may be a part of another one, except in a library.
 [[nodiscard]] bool has_code_word(ByteView code, ByteView word, bool is_library);
+
+// Whether x86-64 code compares with `word`, or stores it, in the operands of adjacent instructions.
+[[nodiscard]] bool has_immediate_word(ByteView code, ByteView word);
 
 // `hash` is that of the preceding bytes.
 [[nodiscard]] std::uint32_t hash_fnv1a(ByteView bytes, std::uint32_t hash = 2166136261);

@@ -243,6 +243,13 @@ void add_placeholder(ReplayScript& script, const ConfiguredMatch& match) {
 }
 
 void add_empty_placeholder(ReplayScript& script, const MessageRange& target) {
+  const auto [begin, end] = target.range;
+  if (script.layout.bindings.size() == kMaxBindingCount ||
+      is_bound(script.layout, target.message_index, begin, end - begin)) {
+    script.messages[target.message_index].replace(begin, end - begin, end - begin,
+                                                  kCredentialFiller);
+    return;
+  }
   insert_binding(script, target, {.offset = kPlaceholderOffset, .extent = ValueExtent::Field},
                  ValueTransform::Identity, Bytes(target.range.size(), kCredentialFiller));
 }

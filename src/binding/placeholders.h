@@ -48,9 +48,9 @@ class ValuePrefilter {
     const ReplayScript& script, const MessageRange& word,
     std::span<const ConfigurationValue> values);
 
-// Both require a target that overlaps no binding.
+// Requires a target that overlaps no binding.
 void add_placeholder(ReplayScript& script, const ConfiguredMatch& match);
-// No host can fill this one.
+// No host can fill this one. A target that can have no further binding gets only the filler.
 void add_empty_placeholder(ReplayScript& script, const MessageRange& target);
 
 [[nodiscard]] bool has_placeholders(const ReplayScript& script);

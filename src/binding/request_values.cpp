@@ -43,7 +43,7 @@ std::size_t measure_utf8_character(ByteView bytes) {
 bool is_filler(ByteView value) {
   const Bytes blanked = blank_value(value);
   return std::ranges::equal(value, blanked, [](char byte, char filler) {
-    return byte == filler || kFillers.find(byte) != ByteView::npos;
+    return (byte == filler && !is_high_byte(byte)) || kFillers.find(byte) != ByteView::npos;
   });
 }
 
@@ -60,6 +60,11 @@ bool is_array_command(ByteView message, ByteRange value) {
   return head.empty() || head.ends_with('\n');
 }
 
+// Such as PRINT2.
+bool is_numbered_command(ByteView text) {
+  return is_digit(text.back()) && std::all_of(text.begin(), text.end() - 1, is_upper_case);
+}
+
 // `line_start` holds the first bytes of the line in which `value` lies.
 bool is_keyword(ByteView message, ByteRange value, ByteView line_start) {
   constexpr auto kStandardHeaders = std::to_array<ByteView>(
@@ -72,7 +77,7 @@ bool is_keyword(ByteView message, ByteRange value, ByteView line_start) {
   const bool starts_line = value.begin == 0 || message[value.begin - 1] == '\n';
   const Bytes header = to_lower_case(line_start);
   return is_assigned || rest.starts_with("\":") || is_array_command(message, value) ||
-         (starts_line && !resembles_token(text) &&
+         (starts_line && (!resembles_token(text) || is_numbered_command(text)) &&
           (rest.starts_with(": ") || rest.starts_with(' '))) ||
          (text.starts_with('/') && rest.starts_with(" HTTP/1.")) || text.ends_with("/1.1") ||
          text.ends_with("/1.0") || std::ranges::any_of(kStandardHeaders, [&](ByteView name) {
@@ -88,6 +93,18 @@ bool has_credential_label(ByteView message, ByteRange previous, ByteRange value)
   if (!is_credential_label(label) && std::ranges::count(kOtherLabels, label) == 0) return false;
   const std::optional<ByteRange> labelled = find_labelled_value(message, previous);
   return labelled && labelled->overlaps(value);
+}
+
+// Whether `value` is a word in lines of text, whose character set may be any superset of ASCII.
+bool is_in_text_lines(ByteView message, ByteRange value) {
+  constexpr std::size_t kMaxExaminedBytes = 256;
+  const std::size_t begin = value.begin - std::min(value.begin, kMaxExaminedBytes);
+  const ByteView head = message.substr(begin, value.begin - begin);
+  const ByteView rest = message.substr(value.end, 1);
+  return head.size() >= kMinValueBytes && std::ranges::all_of(message.substr(0, 3), is_text_byte) &&
+         std::ranges::all_of(rest, is_text_byte) && std::ranges::all_of(head, [](char byte) {
+           return is_text_byte(byte) || is_high_byte(byte);
+         });
 }
 
 void add_message_values(const ReplayScript& script, std::size_t message_index,
@@ -110,7 +127,8 @@ void add_message_values(const ReplayScript& script, std::size_t message_index,
     const ByteView text = range.slice(message);
     const bool is_labelled = has_credential_label(message, previous, range);
     if (!is_filler(text) &&
-        (is_labelled || (text.size() >= kMinValueBytes && is_mostly_text(text)))) {
+        (is_labelled || (text.size() >= kMinValueBytes &&
+                         (is_mostly_text(text) || is_in_text_lines(message, range))))) {
       const ByteView line_start = message.substr(line_begin, kMaxHeaderNameBytes);
       values.push_back({{message_index, range},
                         is_labelled,
@@ -135,25 +153,64 @@ bool resembles_credential(const Session& messages, const RequestValue& value) {
   const auto [message_index, range] = value.position;
   if (value.has_credential_label) return range.size() <= kMaxBoundValueBytes;
   const ByteView message = messages[message_index];
+  if (range.size() > kMaxUnlabelledCredentialBytes || range.end > find_compressed_data(message))
+    return false;
   ByteView text = range.slice(message);
   if (text.starts_with('$') || text.starts_with('*')) text.remove_prefix(1);  // As in RESP.
   const std::size_t context_begin = range.begin - std::min(range.begin, kContextBytes);
   const ByteView context = message.substr(context_begin, range.end + kContextBytes - context_begin);
   const std::size_t delimited_begin = range.begin - std::min<std::size_t>(range.begin, 1);
+  const bool is_line_word = is_in_text_lines(message, range);
+  const bool has_other_letters = is_line_word || count_binary_bytes(text) == 0;
+  const auto is_letter = [&](char byte) {
+    return is_word_byte(byte) || (has_other_letters && is_high_byte(byte));
+  };
+  const auto is_text = [&](char byte) { return is_text_byte(byte) || is_letter(byte); };
   const bool is_binary = !std::ranges::all_of(
-      message.substr(delimited_begin, range.end + 1 - delimited_begin), is_text_byte);
+      message.substr(delimited_begin, range.end + 1 - delimited_begin), is_text);
   std::ptrdiff_t filler_count = 0;  // A repeated byte is the attacker's own filler.
   for (std::size_t offset = 0; offset < text.size(); ++offset) {
     const char byte = text[offset];
-    const bool is_repeated = offset > 0 && byte == text[offset - 1];
+    const bool is_repeated =
+        (offset > 0 && byte == text[offset - 1]) ||
+        (offset > 2 && text.substr(offset - 1, 2) == text.substr(offset - 3, 2));
     filler_count +=
-        is_repeated || !is_word_byte(byte) || kFillers.find(byte) != ByteView::npos ? 1 : 0;
+        is_repeated || !is_letter(byte) || kFillers.find(byte) != ByteView::npos ? 1 : 0;
   }
-  return !value.is_keyword && range.size() <= kMaxUnlabelledCredentialBytes &&
-         3 * filler_count < 2 * std::ssize(text) &&
+  return !value.is_keyword && 3 * filler_count < 2 * std::ssize(text) &&
          parse_decimal(text).value_or(UINT64_MAX) > count_session_bytes(messages) &&
-         is_mostly_text(context) &&
-         (!is_binary || std::ranges::count_if(text, is_text_byte) >= kMinBinaryCredentialBytes);
+         (is_line_word || is_mostly_text(context)) &&
+         (!is_binary || std::ranges::count_if(text, is_text) >= kMinBinaryCredentialBytes);
+}
+
+std::vector<WideText> list_wide_texts(const Session& messages) {
+  constexpr std::uint8_t kMaxAlphabetByte = 7;
+  std::vector<WideText> texts;
+  for (std::size_t index = 0; index < messages.size(); ++index) {
+    const ByteView message = messages[index];
+    for (std::size_t begin = 0; begin < message.size(); ++begin) {
+      Bytes text;
+      for (std::size_t offset = begin; offset + 1 < message.size(); offset += 2) {
+        const auto low = static_cast<std::uint8_t>(message[offset]);
+        const auto high = static_cast<std::uint8_t>(message[offset + 1]);
+        if (high > kMaxAlphabetByte || (high == 0 && low < ' ')) break;
+        text += static_cast<char>(high == 0 && low <= INT8_MAX ? low : 'b' + low % 20);
+      }
+      if (text.size() < kMinValueBytes) continue;
+      const std::size_t end = begin + 2 * text.size();
+      texts.push_back({{index, {begin, end}}, std::move(text)});
+      begin = end - 1;
+    }
+  }
+  return texts;
+}
+
+std::size_t find_compressed_data(ByteView message) {
+  constexpr auto kHeaders = std::to_array<ByteView>(
+      {"\x1f\x8b\x08", "\x78\x9c", "\x78\xda", "\xfd\x37zXZ", "1AY&SY", "\x28\xb5\x2f\xfd"});
+  std::size_t offset = message.size();
+  for (const ByteView header : kHeaders) offset = std::min(offset, message.find(header));
+  return offset;
 }
 
 std::size_t count_binary_bytes(ByteView bytes) {

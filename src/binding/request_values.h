@@ -21,6 +21,17 @@ struct RequestValue {
 // part of compressed data.
 [[nodiscard]] bool resembles_credential(const Session& messages, const RequestValue& value);
 
+// UTF-16LE text of one alphabet, whose units have a small high byte.
+struct WideText {
+  MessageRange position;
+  Bytes text;  // One byte for each unit. An ASCII letter stands for any other character.
+};
+[[nodiscard]] std::vector<WideText> list_wide_texts(const Session& messages);
+
+// Returns the offset of the first header of gzip, zlib, xz, bzip2 or Zstandard, or the message's
+// size.
+[[nodiscard]] std::size_t find_compressed_data(ByteView message);
+
 // Counts the bytes that are neither ASCII nor part of a UTF-8 character.
 [[nodiscard]] std::size_t count_binary_bytes(ByteView bytes);
 // False for compressed and encrypted data, which has nearly one such byte in two.

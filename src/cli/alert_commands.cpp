@@ -1,8 +1,10 @@
 #include "agent/control_requests.h"
+#include "alert/listener_assignments.h"
 #include "cli/agent_client.h"
 #include "cli/command_groups.h"
 #include "cli/file_arguments.h"
 #include "cli/text_output.h"
+#include "config/applied_policy.h"
 #include "pcap/session_capture.h"
 
 namespace tocsin {
@@ -80,14 +82,51 @@ Result<> show_alert(const AlertOptions& options) {
   });
 }
 
-Result<Bytes> encode_capture(const AlertOptions& options, const LoadedAlert& loaded) {
-  TOCSIN_ASSIGN_OR_RETURN(config, load_config(options.config_path));
-  TOCSIN_ASSIGN_OR_RETURN(service, get_service_config(config, loaded.alert.service));
+Result<std::vector<CaptureListener>> list_service_listeners(const AgentCommandOptions& options) {
+  TOCSIN_ASSIGN_OR_RETURN(config, load_config_with_policy(options.config_path));
+  TOCSIN_ASSIGN_OR_RETURN(service, get_service_config(config, options.service));
   std::vector<CaptureListener> listeners;
   for (std::size_t index = 0; index < service.guard.count_listeners(); ++index) {
     const ListenerSettings listener = service.guard.get_listener(index);
     listeners.push_back({listener.protocol, listener.listen.port});
   }
+  if (listeners.front().port != 0) return listeners;
+  const Result<Json> build = query_agent(options, {{"command", "service_describe"}});
+  if (!build || !build->contains("listeners")) {
+    return make_error("only the agent knows the ports of service={}: {}", options.service,
+                      build ? "it names none" : build.error().message);
+  }
+  listeners.clear();
+  for (const Json& listener : build->at("listeners")) {
+    listeners.push_back(
+        {listener.at("is_udp").get<bool>() ? Protocol::Udp : Protocol::Tcp, listener.at("port")});
+  }
+  return listeners;
+}
+
+// Only a replay shows which of several ports the alert means on this host.
+ReplayScript make_local_script(const AgentCommandOptions& options, const Alert& alert,
+                               std::size_t listener_count) {
+  ListenerIndices indices = list_listener_assignments(alert.layout, listener_count).entries.front();
+  if (listener_count > 1) {
+    const Result<Json> result = query_agent(
+        options, {{"command", "alert_verify"}, {"encoded_alert", encode_hex(encode_alert(alert))}},
+        kSandboxRequestTimeout);
+    if (result && result->value("listener_indices", Json()).size() == indices.size()) {
+      result->at("listener_indices").get_to(indices);
+    } else {
+      fmt::print(stderr,
+                 "tocsin: no replay has verified the alert, so the capture assumes that this host "
+                 "has the ports of the alert's origin\n");
+    }
+  }
+  return assign_listeners(to_script(alert), indices);
+}
+
+Result<Bytes> encode_capture(const AlertOptions& options, const LoadedAlert& loaded) {
+  const AgentCommandOptions agent{.config_path = options.config_path,
+                                  .service = loaded.alert.service};
+  TOCSIN_ASSIGN_OR_RETURN(listeners, list_service_listeners(agent));
   const auto& [routes, bindings] = loaded.alert.layout;
   if (!bindings.empty()) {
     fmt::print(stderr,
@@ -99,7 +138,7 @@ Result<Bytes> encode_capture(const AlertOptions& options, const LoadedAlert& loa
     fmt::print(stderr,
                "tocsin: the capture omits the login, which each host takes from replica.login\n");
   return encode_session_capture(
-      to_script(loaded.alert), listeners,
+      make_local_script(agent, loaded.alert, listeners.size()), listeners,
       loaded.description.value<std::int64_t>("first_seen_unix_ms", 0) * 1'000'000);
 }
 

@@ -69,7 +69,6 @@ struct ReplicaLimits {
   bool operator==(const ReplicaLimits&) const = default;
 };
 
-// What an operator can say about a service's replicas. Most services need none of it.
 // Whether an alert may hold a credential that its proof needs.
 enum class CredentialDisclosure : std::uint8_t {
   WhenNeeded,  // Only if no placeholder can stand for it.
@@ -77,6 +76,7 @@ enum class CredentialDisclosure : std::uint8_t {
   Always,      // Hosts before version 0.6.0 fill no placeholder.
 };
 
+// What an operator can say about a service's replicas. Most services need none of it.
 struct ReplicaSettings {
   // Absolute paths of files and directories that replicas can read. Their content is part of the
   // build's identity. A listed program may also be executed during a replay.
@@ -106,12 +106,13 @@ struct ReplicaSettings {
   // From the agent: absolute paths that a replay has tried to load. Those that are shared libraries
   // become part of the build, as if the live service had loaded them.
   std::vector<std::string> requested_libraries;
-  CredentialDisclosure credential_disclosure = CredentialDisclosure::WhenNeeded;
+  CredentialDisclosure credential_disclosure = CredentialDisclosure::Never;
   bool has_found_tls = false;  // A replica's first listener has answered a ClientHello.
   EffectPolicy effect_policy{};
 
   // Of the first listener.
   [[nodiscard]] bool uses_tls() const { return (tls && !tls->is_port_unknown) || has_found_tls; }
+  [[nodiscard]] std::size_t count_listeners() const { return extra_listeners.size() + 1; }
   bool operator==(const ReplicaSettings&) const = default;
 };
 

@@ -11,8 +11,9 @@
 namespace tocsin {
 
 struct TraceOptions {
-  bool half_close = true;         // TCP: send FIN once the last message is consumed.
-  std::uint8_t socket_index = 0;  // See MessageRoute.
+  bool half_close = true;           // TCP: send FIN once the last message is consumed.
+  std::uint8_t listener_index = 0;  // See MessageRoute. The replica must have this listener.
+  std::uint8_t socket_index = 0;
   // Without it the input has no expressions, so a trace of any length needs little memory.
   bool tracks_input = true;
   // The critical-call policy: returning true ends the trace with a function argument violation.

@@ -53,8 +53,9 @@ Result<Trace> Tracer::trace_session(Replica& replica, const Session& session,
   TraceState state(options);
   TaskScheduler scheduler(state, *caches_, replica, session);
   ReplayScript script{session};
-  if (options.socket_index != 0)
-    script.layout.routes.assign(session.size(), {.socket_index = options.socket_index});
+  script.layout.routes.assign(session.size(), {.listener_index = options.listener_index,
+                                               .socket_index = options.socket_index});
+  normalise_routes(script.layout.routes);
   Result<ReplayOutcome> outcome = replica.replay_script(script, {.half_close = options.half_close,
                                                                  .timeout = options.timeout,
                                                                  .work_limit = options.work_limit,

@@ -57,16 +57,6 @@ bool has_binary_context(ByteView message, ByteRange value) {
   return !binding::is_mostly_text(message.substr(begin, value.end + kContextBytes - begin));
 }
 
-// Returns the offset of the first header of gzip, zlib, xz, bzip2 or Zstandard, or the message's
-// size.
-std::size_t find_compressed_data(ByteView message) {
-  constexpr auto kHeaders = std::to_array<ByteView>(
-      {"\x1f\x8b\x08", "\x78\x9c", "\x78\xda", "\xfd\x37zXZ", "1AY&SY", "\x28\xb5\x2f\xfd"});
-  std::size_t offset = message.size();
-  for (const ByteView header : kHeaders) offset = std::min(offset, message.find(header));
-  return offset;
-}
-
 // Marks the runs that repeat one to four bytes, as padding does in any encoding.
 std::vector<bool> find_padding(ByteView message) {
   constexpr std::size_t kMaxPeriodBytes = 4;
@@ -128,7 +118,7 @@ class PartCollector {
     for (const Bytes& message : messages_) {
       message_starts_.push_back(is_padding_.size());
       text_filler_ += binding::blank_value(message);
-      compressed_offsets_.push_back(find_compressed_data(message));
+      compressed_offsets_.push_back(binding::find_compressed_data(message));
       std::ranges::copy(find_padding(message), std::back_inserter(is_padding_));
     }
     parts_.compressed_words.resize(messages_.size());
@@ -269,24 +259,13 @@ class PartCollector {
     if (offsets.size() > kMaxEdgeBytes) parts_.binary_values.push_back(std::move(offsets));
   }
 
-  // UTF-16 text of one alphabet, whose units have the same small high byte except in ASCII.
   void add_wide_texts(std::size_t message_index) {
-    const ByteView message =
-        ByteView(messages_[message_index]).substr(0, compressed_offsets_[message_index]);
-    const auto is_character = [&](std::size_t offset) {
-      constexpr std::uint8_t kMaxAlphabetByte = 7;
-      const auto high = static_cast<std::uint8_t>(message[offset + 1]);
-      return high == 0 ? static_cast<std::uint8_t>(message[offset]) >= ' '
-                       : high <= kMaxAlphabetByte;
-    };
-    for (std::size_t begin = 0; begin < message.size(); ++begin) {
-      Bytes filler;
-      std::size_t end = begin;
-      for (; end + 1 < message.size() && is_character(end); end += 2)
-        filler.append({binding::get_filler(message[end]), message[end + 1]});
-      if (filler.size() < 2 * kMinWordBytes) continue;
-      add_overwrite(message_index, begin, filler);
-      begin = end - 1;
+    const Bytes message = messages_[message_index].substr(0, compressed_offsets_[message_index]);
+    for (const binding::WideText& text : binding::list_wide_texts({message})) {
+      Bytes filler(text.position.range.slice(message));
+      for (std::size_t offset = 0; offset < filler.size(); offset += 2)
+        filler[offset] = binding::get_filler(filler[offset]);
+      add_overwrite(message_index, text.position.range.begin, filler);
     }
   }
 

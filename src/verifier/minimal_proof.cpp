@@ -40,8 +40,8 @@ std::vector<InputRange> guess_controlling_ranges(const Observation& observation)
 // The proof of a fault that needs no substitute consists of runs that all end in that fault.
 bool can_prove_without_trial(const Observation& observation) {
   const ReplayOutcome& outcome = observation.outcome;
-  return outcome.signal_number != 0 && outcome.end != ReplayEnd::HardeningAbort &&
-         !find_used_substitute(outcome) &&
+  return !observation.trace && outcome.signal_number != 0 &&
+         outcome.end != ReplayEnd::HardeningAbort && !find_used_substitute(outcome) &&
          std::ranges::none_of(observation.candidates, [](const CandidateViolation& candidate) {
            return candidate.bug.type == ViolationType::FunctionArgument;
          });
@@ -72,8 +72,12 @@ class MinimalProver {
         replayer_, original_, deadline, std::bind_front(&MinimalProver::proves_same_bug, this));
     const bool is_shortened = shortened.script != original_.script;
     const bool has_exact_range = expected_ && !is_shortened && expected_->range.end > 0;
-    const std::vector<InputRange> ranges =
-        has_exact_range ? std::vector{expected_->range} : guess_controlling_ranges(shortened);
+    // Only its proof knows where a traced input has its controlling bytes.
+    const std::optional<ProvenInput> traced =
+        is_shortened && shortened.trace ? prove_input(shortened) : std::nullopt;
+    const std::vector<InputRange> ranges = traced            ? std::vector{traced->proof.range}
+                                           : has_exact_range ? std::vector{expected_->range}
+                                                             : guess_controlling_ranges(shortened);
     // Filler resembles the target of many overflows, and each such match would cost a challenge.
     if (ranges.size() == 1) claim_.range = ranges.front();
     if (!expected_ && ranges.empty() && has_visible_damage(shortened.outcome))
@@ -102,7 +106,7 @@ class MinimalProver {
           });
     }
     if (blanked && !reduced) replayer_.set_has_untried_values(true);
-    if (is_shortened && !reduced) reduced = prove_input(shortened);
+    if (is_shortened && !reduced) reduced = traced ? traced : prove_input(shortened);
     return {reduced ? std::move(reduced) : std::move(without_connection_)};
   }
 
@@ -208,8 +212,11 @@ Result<std::optional<ProvenInput>> prove_changed_input(Replayer& replayer, Obser
                                                        const std::optional<Proof>& expected,
                                                        const KnownBugs& known_bugs) {
   if (expected) claim.type = expected->violation.type;
-  TOCSIN_ASSIGN_OR_RETURN(
-      proof, prove_violation(replayer, observation, {claim, TracingPolicy::Never}, known_bugs));
+  const bool is_traced = expected && expected->is_traced && observation.trace;
+  const TracingPolicy tracing = is_traced ? TracingPolicy::WhenUnproven : TracingPolicy::Never;
+  TOCSIN_ASSIGN_OR_RETURN(proof,
+                          prove_violation(replayer, observation, {claim, tracing}, known_bugs));
+  if (proof) proof->is_traced = is_traced;
   if (!proof || (expected && proof->bug != expected->bug)) return std::nullopt;
   return ProvenInput{std::move(observation), std::move(*proof)};
 }

@@ -29,7 +29,8 @@ using Indices = std::span<const std::size_t>;
 bool has_same_effect(const Observation& trial, const Observation& original) {
   const auto describe_end = [](const Observation& observation) {
     const ReplayOutcome& outcome = observation.outcome;
-    return std::tuple(outcome.end, outcome.code_location,
+    const bool is_diverted = observation.trace && !observation.trace->diverted_returns.empty();
+    return std::tuple(outcome.end, outcome.code_location, is_diverted,
                       outcome.transfer ? outcome.transfer->target : 0,
                       outcome.damaged_slots.empty(), outcome.has_sent_end_of_input,
                       observation.candidates.empty() ? Bug() : observation.candidates.front().bug);
@@ -37,9 +38,15 @@ bool has_same_effect(const Observation& trial, const Observation& original) {
   return describe_end(trial) == describe_end(original);
 }
 
+// If only a trace has shown the original's violation, only a trace can show the trial's.
 Result<Observation> observe_trial(Replayer& replayer, const ReplayScript& script,
                                   const Observation& original) {
-  return replayer.observe_script(script, original.outcome.end == ReplayEnd::Completed);
+  TOCSIN_ASSIGN_OR_RETURN(
+      trial, replayer.observe_script(script, original.outcome.end == ReplayEnd::Completed));
+  if (original.trace && trial.outcome.end == original.outcome.end &&
+      trial.outcome.exec_calls.empty() == original.outcome.exec_calls.empty())
+    TOCSIN_RETURN_IF_ERROR(replayer.add_trace(trial));
+  return trial;
 }
 
 std::optional<Observation> run_trial(Replayer& replayer, const ReplayScript& script,

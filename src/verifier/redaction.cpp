@@ -11,10 +11,12 @@ namespace tocsin {
 namespace {
 
 using binding::ConfigurationValue;
+using binding::MessageRange;
 using binding::RequestValue;
 
 // A request can repeat a shorter value of the configuration by chance.
 constexpr std::size_t kMinUnlabelledSecretBytes = 8;
+constexpr std::size_t kMaxValueCount = 64;
 
 Alert replace_script(Alert alert, ReplayScript script) {
   alert.messages = std::move(script.messages);
@@ -23,10 +25,18 @@ Alert replace_script(Alert alert, ReplayScript script) {
 }
 
 ByteView trim_punctuation(ByteView text) {
-  while (!text.empty() && !binding::is_word_byte(text.front())) text.remove_prefix(1);
-  while (!text.empty() && !binding::is_word_byte(text.back())) text.remove_suffix(1);
+  const auto is_punctuation = [](char byte) {
+    return binding::is_text_byte(byte) && !binding::is_word_byte(byte);
+  };
+  while (!text.empty() && is_punctuation(text.front())) text.remove_prefix(1);
+  while (!text.empty() && is_punctuation(text.back())) text.remove_suffix(1);
   return text;
 }
+
+struct Credential {
+  MessageRange position;
+  bool may_be_hashed = false;  // Otherwise it is a constant of the build, or likely no password.
+};
 
 class Redactor {
  public:
@@ -40,7 +50,7 @@ class Redactor {
         backend_.list_configuration_texts(),
         [&](ByteView value) { return prefilter.may_contain_value(value); });
     std::size_t count = 0;
-    const auto replace_value = [&](const binding::MessageRange& position,
+    const auto replace_value = [&](const MessageRange& position,
                                    std::span<const ConfigurationValue> values,
                                    const auto& is_secret) {
       if (count == binding::kMaxPlaceholderCount) return false;
@@ -58,7 +68,9 @@ class Redactor {
           continue;
       }
     }
-    for (const RequestValue& value : list_values(script)) {
+    std::vector<RequestValue> values = list_values(script);
+    values.resize(std::min(values.size(), kMaxValueCount));
+    for (const RequestValue& value : values) {
       replace_value(value.position, configured_values, [&](const ConfigurationValue& configured) {
         return is_secret(value, configured);
       });
@@ -66,14 +78,42 @@ class Redactor {
     return count > 0;
   }
 
-  [[nodiscard]] std::vector<RequestValue> list_credentials(const ReplayScript& script) const {
-    std::vector<RequestValue> values = list_values(script);
-    std::erase_if(values, [&](const RequestValue& value) {
-      const ByteView word = trim_punctuation(value.position.slice(script.messages));
-      return !binding::resembles_credential(script.messages, value) ||
-             (!value.has_credential_label && is_public(word));
-    });
-    return values;
+  // Returns the values that may be passwords. `effects` are those of the script's proof.
+  [[nodiscard]] std::vector<Credential> list_credentials(const ReplayScript& script,
+                                                         std::span<const Effect> effects) const {
+    std::vector<Credential> credentials;
+    std::optional<bool> has_digest;
+    // After kMaxValueCount searches of the code, each further value counts as a secret.
+    std::size_t search_count = 0;
+    const auto add_value = [&](const Session& messages, const RequestValue& value,
+                               const MessageRange& position) {
+      if (!binding::resembles_credential(messages, value)) return;
+      const ByteView text = value.position.slice(messages);
+      const bool is_searched = ++search_count <= kMaxValueCount;
+      if (!value.has_credential_label && is_searched && is_explained(text, effects)) return;
+      if (!has_digest) has_digest = binding::has_digest(backend_.list_configuration_texts());
+      // Without a hash, a replica can accept only a password that its code holds.
+      const bool may_be_hashed =
+          *has_digest ||
+          (value.has_credential_label ? !is_searched || !backend_.is_program_constant(text)
+                                      : position.message_index + 1 < script.messages.size() ||
+                                            !backend_.get_settings().seed_data.empty());
+      credentials.push_back({position, may_be_hashed});
+    };
+    for (const RequestValue& value : list_values(script))
+      add_value(script.messages, value, value.position);
+    for (const auto& [position, text] : binding::list_wide_texts(script.messages)) {
+      // A few small binary numbers resemble such text, but have no ASCII letter or digit.
+      if (std::ranges::none_of(position.slice(script.messages), binding::is_word_byte)) continue;
+      const ReplayScript narrow{{text}};
+      for (const RequestValue& value : binding::list_request_values(narrow)) {
+        const auto [begin, end] = value.position.range;
+        const MessageRange wide{position.message_index,
+                                {position.range.begin + 2 * begin, position.range.begin + 2 * end}};
+        if (!is_controlling(script, wide)) add_value(narrow.messages, value, wide);
+      }
+    }
+    return credentials;
   }
 
  private:
@@ -101,19 +141,17 @@ class Redactor {
 
   // Those with a credential's label come first, because each value costs a search.
   [[nodiscard]] std::vector<RequestValue> list_values(const ReplayScript& script) const {
-    constexpr std::size_t kMaxValueCount = 64;
     std::vector<RequestValue> values = binding::list_request_values(script);
     std::erase_if(values, [&](const RequestValue& value) {
       return value.is_keyword || is_controlling(script, value.position);
     });
     std::ranges::stable_sort(values, {},
                              [](const RequestValue& value) { return !value.has_credential_label; });
-    values.resize(std::min(values.size(), kMaxValueCount));
     return values;
   }
 
   [[nodiscard]] bool is_controlling(const ReplayScript& script,
-                                    const binding::MessageRange& position) const {
+                                    const MessageRange& position) const {
     const InputLocation location{static_cast<std::uint32_t>(position.message_index),
                                  static_cast<std::uint32_t>(position.range.begin),
                                  static_cast<std::uint32_t>(position.range.size())};
@@ -124,6 +162,16 @@ class Redactor {
   [[nodiscard]] bool is_public(ByteView word) const {
     return backend_.get_settings().probe_request.find(word) != Bytes::npos ||
            backend_.is_code_word(word, /*includes_c_library=*/true);
+  }
+
+  // Whether an unlabelled value is a word of the build, or names a file or an effect's subject.
+  [[nodiscard]] bool is_explained(ByteView text, std::span<const Effect> effects) const {
+    const ByteView word = trim_punctuation(text);
+    const ByteView name = word.substr(word.rfind('/') + 1);
+    return std::ranges::any_of(
+               effects,
+               [&](const Effect& effect) { return effect.subject.find(name) != Bytes::npos; }) ||
+           backend_.is_file_name(name) || is_public(word) || backend_.is_program_constant(word);
   }
 
   [[nodiscard]] bool is_secret(const RequestValue& value,
@@ -153,7 +201,7 @@ bool proves_bug(Replayer& replayer, const Alert& alert, const Alert& proven_aler
 }  // namespace
 
 RedactedAlert redact_alert(Replayer& replayer, const Alert& alert, const Bug& bug,
-                           const KnownBugs& known_bugs) {
+                           std::span<const Effect> effects, const KnownBugs& known_bugs) {
   const CredentialDisclosure disclosure =
       replayer.get_backend().get_settings().credential_disclosure;
   const Redactor redactor(replayer.get_backend(), alert);
@@ -164,12 +212,13 @@ RedactedAlert redact_alert(Replayer& replayer, const Alert& alert, const Bug& bu
        !proves_bug(replayer, replace_script(alert, script), alert, bug, known_bugs)))
     return {alert, /*may_hold_credential=*/true};
 
-  std::vector<RequestValue> credentials = redactor.list_credentials(script);
-  if (disclosure == CredentialDisclosure::Never) {
-    for (const RequestValue& value : std::exchange(credentials, {}))
-      binding::add_empty_placeholder(script, value.position);
+  bool has_credential = false;
+  for (const auto& [position, may_be_hashed] : redactor.list_credentials(script, effects)) {
+    const bool is_withheld = may_be_hashed && disclosure == CredentialDisclosure::Never;
+    if (is_withheld) binding::add_empty_placeholder(script, position);
+    has_credential |= !is_withheld;
   }
-  return {replace_script(alert, std::move(script)), !credentials.empty()};
+  return {replace_script(alert, std::move(script)), has_credential};
 }
 
 FilledAlert fill_alert(const ReplayBackend& backend, const Alert& alert) {

@@ -7,8 +7,10 @@
 // the proof, and is one of these:
 // - a constant of the build, which stays;
 // - a value of the configuration, which becomes a placeholder (binding/placeholders.h);
-// - unexplained, and so possibly a password that replicas hold only as a hash. It stays and is
-//   reported, or with CredentialDisclosure::Never becomes a placeholder that no host can fill.
+// - unexplained, and so possibly a password that replicas hold only as a hash. By default it
+//   becomes a placeholder that no host can fill. It stays, and is reported, with another
+//   CredentialDisclosure, or if it has no label, is in the exploit's own message, and the replica
+//   has neither a hash nor seed data.
 namespace tocsin {
 
 struct RedactedAlert {
@@ -16,8 +18,10 @@ struct RedactedAlert {
   bool may_hold_credential = false;
 };
 
-// `alert` proves `bug`. Placeholders are used only if the result still does.
+// `alert` proves `bug`, and its replay has `effects`. With CredentialDisclosure::WhenNeeded,
+// placeholders are used only if the result still does.
 [[nodiscard]] RedactedAlert redact_alert(Replayer& replayer, const Alert& alert, const Bug& bug,
+                                         std::span<const Effect> effects,
                                          const KnownBugs& known_bugs);
 
 // Returns the alert with this host's values in its placeholders. is_certain says whether those are

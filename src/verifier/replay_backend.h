@@ -106,6 +106,12 @@ class ReplayBackend {
   [[nodiscard]] virtual bool is_program_word(ByteView word) const {
     return is_code_word(word, /*includes_c_library=*/false);
   }
+  // Whether that code holds `word` in any form, also as the operands of instructions.
+  [[nodiscard]] virtual bool is_program_constant(ByteView word) const {
+    return is_program_word(word);
+  }
+  // Whether a file of a replica has this name.
+  [[nodiscard]] virtual bool is_file_name(ByteView /*name*/) const { return false; }
   // While it is set, an absent program that the input names passes access and stat in native runs
   // and trials. Returns false if the back end cannot do that.
   virtual bool set_program_assumption(ProgramAssumption /*assumption*/) { return false; }

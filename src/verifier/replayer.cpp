@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "alert/listener_assignments.h"
 #include "binding/replica_login.h"
 #include "binding/reply_comparison.h"
 #include "call_policy/call_policy.h"
@@ -17,6 +18,12 @@ constexpr std::size_t kMaxAmbiguousMatchCount = 3;
 
 bool shows_nothing(const ReplayOutcome& outcome) {
   return outcome.signal_number == 0 && outcome.damaged_slots.empty();
+}
+
+// Of the first connection. The first listener stands in for an absent one, as in a native run.
+std::uint8_t get_listener_index(const ReplayScript& script, const ReplicaSettings& settings) {
+  const std::uint8_t index = script.layout.get_route(0).listener_index;
+  return index < settings.count_listeners() ? index : 0;
 }
 
 }  // namespace
@@ -131,9 +138,14 @@ Result<Observation> Replayer::observe_with_bindings(const ReplayScript& script,
 }
 
 Result<bool> Replayer::add_trace(Observation& observation) {
+  const ReplicaSettings& settings = backend_.get_settings();
+  const std::size_t listener_index = get_listener_index(observation.script, settings);
+  const bool uses_tls = listener_index == 0 ? settings.uses_tls()
+                                            : settings.extra_listeners[listener_index - 1].uses_tls;
   // The tracer must know the bytes of one connection in advance.
-  if (backend_.get_settings().uses_tls() || !settings_.use_tracing || advances_clocks_ ||
-      !remove_socket_indices(observation.script).layout.empty() ||
+  if (uses_tls || !settings_.use_tracing || advances_clocks_ ||
+      observation.script.layout.count_connections() > 1 ||
+      !assign_listeners(remove_socket_indices(observation.script), {0}).layout.empty() ||
       observation.outcome.end == ReplayEnd::LimitExceeded) {
     return false;
   }
@@ -164,6 +176,7 @@ Result<Trace> Replayer::trace_input(const Observation& observation, bool tracks_
       kReplayBudgets.at(settings_.limits_traces ? 0 : settings_.budget_level);
   const Bytes& input = observation.input;
   TraceOptions options;
+  options.listener_index = get_listener_index(observation.script, backend_.get_settings());
   options.socket_index = observation.script.layout.get_route(0).socket_index;
   options.tracks_input = tracks_input;
   options.max_instruction_count = budget.max_traced_instruction_count;

@@ -11,7 +11,8 @@ bool shows_violation(const Replayer& replayer, const ReplayOutcome& outcome, con
 }  // namespace
 
 Result<std::optional<ReplicaGap>> find_start_dependency(Replayer& replayer,
-                                                        const ReplayScript& script, const Bug& bug,
+                                                        std::span<const ReplayScript> scripts,
+                                                        const Bug& bug,
                                                         std::span<const ReplayScript> samples,
                                                         const KnownBugs& known_bugs) {
   for (const ReplayScript& sample : samples) {
@@ -22,14 +23,18 @@ Result<std::optional<ReplicaGap>> find_start_dependency(Replayer& replayer,
                         {.tracing = TracingPolicy::Never, .trusts_known_bugs = true}, known_bugs));
     if (proof && proof->bug == bug) return replayer.get_backend().get_start_gap();
   }
-  TOCSIN_ASSIGN_OR_RETURN(usual, replayer.observe_script(script, /*inspects_heap=*/true));
-  if (!shows_violation(replayer, usual.outcome, usual.input)) return std::nullopt;
-  const std::optional<ReplayOutcome> other =
-      replayer.get_backend().replay_without_start_substitutes(usual.script);
-  if (!other || other->end != ReplayEnd::Completed ||
-      shows_violation(replayer, *other, usual.input))
-    return std::nullopt;
-  return replayer.get_backend().get_start_gap();
+  std::optional<ReplicaGap> gap;
+  for (const ReplayScript& script : scripts) {
+    TOCSIN_ASSIGN_OR_RETURN(usual, replayer.observe_script(script, /*inspects_heap=*/true));
+    if (!shows_violation(replayer, usual.outcome, usual.input)) continue;
+    const std::optional<ReplayOutcome> other =
+        replayer.get_backend().replay_without_start_substitutes(usual.script);
+    if (!other || other->end != ReplayEnd::Completed ||
+        shows_violation(replayer, *other, usual.input))
+      return std::nullopt;
+    gap = replayer.get_backend().get_start_gap();
+  }
+  return gap;
 }
 
 }  // namespace tocsin

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "common/session.h"
 #include "common/verdict.h"
@@ -27,6 +28,8 @@ struct CheckResult {
   // Unverifiable: what the replica lacked. Verified: set if the proof depends on a substitute.
   std::optional<ReplicaGap> gap{};
   bool is_hardening_abort = false;  // A stack protector or fortify check gave the proof.
+  // Verified alerts: this host's listener_index of each connection; see listener_assignments.h.
+  std::vector<std::uint8_t> listener_indices{};
 
   // The bug is in the code, but only the live service can show that clients reach it.
   [[nodiscard]] bool is_contained() const { return verdict == Verdict::Verified && gap; }

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "alert/listener_assignments.h"
 #include "common/socket_index.h"
+#include "sandbox/opaque_replica_spec.h"
 #include "verifier/effect_proof.h"
 #include "verifier/late_violation.h"
 #include "verifier/redaction.h"
@@ -111,14 +113,9 @@ ReplayScript shift_socket_indices(ReplayScript script, bool has_leading_ipv6_soc
   return script;
 }
 
-Result<Verification> verify_filled_alert(Replayer& replayer, const Alert& alert,
-                                         ClaimMatching matching, TracingPolicy tracing,
-                                         const KnownBugs& known_bugs, bool has_restored_secrets) {
-  const ReplayScript script = to_script(alert);
-  const ProofRequest request{
-      .claim = {alert.type, to_input_range(alert.messages, alert.location), matching},
-      .tracing = tracing,
-      .follows_any_timer = true};
+Result<Verification> verify_on_listeners(Replayer& replayer, const ReplayScript& script,
+                                         const ProofRequest& request, const KnownBugs& known_bugs,
+                                         bool has_restored_secrets) {
   Result<Verification> verification =
       verify_script(replayer, script, request, known_bugs, has_restored_secrets);
   if (!verification || verification->proof) return verification;
@@ -132,6 +129,61 @@ Result<Verification> verify_filled_alert(Replayer& replayer, const Alert& alert,
   }
   TOCSIN_RETURN_IF_ERROR(audit_refutation(replayer, script, *verification));
   return verification;
+}
+
+// A refutation holds only if it does on every listener. Neither argument has a proof.
+void merge_verification(Verification& merged, const Verification& other) {
+  if (!merged.result.gap && other.result.gap) merged.result = other.result;
+  for (const auto member : {&ReplayAudit::unknown_paths, &ReplayAudit::library_paths}) {
+    std::vector<std::string>& paths = merged.audit.*member;
+    for (const std::string& path : other.audit.*member) {
+      if (std::ranges::count(paths, path) != 0) continue;
+      if (paths.size() < kMaxReportedPathCount) {
+        paths.push_back(path);
+      } else if (!merged.result.gap) {
+        merged.result = make_unverifiable_result({ResourceKind::File, path});
+      }
+    }
+  }
+}
+
+Result<Verification> verify_filled_alert(Replayer& replayer, const Alert& alert,
+                                         ClaimMatching matching, TracingPolicy tracing,
+                                         const KnownBugs& known_bugs, bool has_restored_secrets) {
+  const ProofRequest request{
+      .claim = {alert.type, to_input_range(alert.messages, alert.location), matching},
+      .tracing = tracing,
+      .follows_any_timer = true};
+  const ListenerAssignments assignments = list_listener_assignments(
+      alert.layout, replayer.get_backend().get_settings().count_listeners());
+  std::optional<Verification> merged;
+  Result<> status;  // A port that hangs must not hide the proof on another.
+  for (const ListenerIndices& indices : assignments.entries) {
+    if (merged || !status) {
+      replayer.reset_assumptions();
+      replayer.get_backend().audit_next_replay();
+    }
+    Result<Verification> verification =
+        verify_on_listeners(replayer, assign_listeners(to_script(alert), indices), request,
+                            known_bugs, has_restored_secrets);
+    if (!verification) {
+      status = forward_error(verification);
+    } else if (verification->proof) {
+      verification->result.listener_indices = indices;
+      return verification;
+    } else if (merged) {
+      merge_verification(*merged, *verification);
+    } else {
+      merged = std::move(*verification);
+    }
+  }
+  TOCSIN_RETURN_IF_ERROR(status);
+  if (!assignments.is_complete && !merged.value().result.gap) {
+    merged.value().result = make_unverifiable_result(
+        {ResourceKind::Limit,
+         fmt::format("max_listener_assignment_count={}", kMaxListenerAssignmentCount)});
+  }
+  return std::move(merged.value());
 }
 
 }  // namespace

@@ -157,8 +157,7 @@ class CandidateAnalysis {
   Finding adopt_proof(ProvenInput input, bool is_confirmed, bool is_minimal) {
     const bool is_contained = input.proof.gap.has_value();
     if (!is_minimal || input.proof.is_traced) input = minimise_input(std::move(input));
-    Finding finding =
-        make_finding(input.observation.script, proof_.emplace(std::move(input.proof)));
+    Finding finding = make_finding(input.observation, proof_.emplace(std::move(input.proof)));
     if (is_contained) finding.gap = proof_->gap;
     proof_->is_confirmed_live = is_confirmed;
     return finding;
@@ -271,27 +270,29 @@ class CandidateAnalysis {
         if (proven && *proven) input = std::move(**proven);
       }
     }
-    if (!input.proof.is_traced) {
-      return prove_minimal_input(replayer_, input.observation, input.proof, known_bugs_,
-                                 minimisation_timeout_)
-          .reduced.value_or(std::move(input));
-    }
+    input = prove_minimal_input(replayer_, input.observation, input.proof, known_bugs_,
+                                minimisation_timeout_)
+                .reduced.value_or(std::move(input));
+    if (!input.proof.is_traced) return input;
     // Such a location makes peers trace the alert too.
     InputRange& range = input.proof.range;
     range.end = std::min(range.begin + kMaxPartialTargetBytes, input.observation.input.size());
     return input;
   }
 
-  Finding make_finding(const ReplayScript& script, const Proof& proof) {
+  Finding make_finding(const Observation& observation, const Proof& proof) {
+    const ReplayScript& script = observation.script;
     const Alert alert{.type = proof.violation.type,
                       .messages = script.messages,
                       .location = to_input_location(script.messages, proof.range),
                       .layout = script.layout};
-    auto [redacted, may_hold_credential] = redact_alert(replayer_, alert, proof.bug, known_bugs_);
+    const bool has_untried_values = replayer_.has_untried_values();
+    auto [redacted, may_hold_credential] =
+        redact_alert(replayer_, alert, proof.bug, observation.outcome.effects, known_bugs_);
     proven_script_ = to_script(alert);
     return {.alert = std::move(redacted),
             .bug = proof.bug,
-            .may_hold_credential = may_hold_credential || replayer_.has_untried_values()};
+            .may_hold_credential = may_hold_credential || has_untried_values};
   }
 
   Replayer& replayer_;

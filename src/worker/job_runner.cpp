@@ -1,5 +1,6 @@
 #include "worker/job_runner.h"
 
+#include "alert/listener_assignments.h"
 #include "verifier/call_review.h"
 #include "verifier/fidelity.h"
 #include "verifier/input_filter.h"
@@ -22,6 +23,8 @@ void set_verdict(worker_protocol::Report& report, const CheckResult& result) {
   report.set_description(result.description);
   if (result.gap) *report.mutable_gap() = encode_gap(*result.gap);
   report.set_is_hardening_abort(result.is_hardening_abort);
+  report.set_listener_indices(
+      Bytes(result.listener_indices.begin(), result.listener_indices.end()));
 }
 
 void set_audit(worker_protocol::Report& report, const ReplayAudit& audit) {
@@ -44,6 +47,16 @@ void audit_proof(ReplayBackend& backend, const ReplayScript& script, const Proof
   if (audit.gap && report.has_bug())
     *report.mutable_description() += ", contained: " + describe_gap(*audit.gap);
   set_audit(report, audit);
+}
+
+// Returns the script of a stored alert with this host's passwords, once for each choice of ports.
+std::vector<ReplayScript> list_local_scripts(const ReplayBackend& backend, ReplayScript script) {
+  fill_script(backend, script);
+  std::vector<ReplayScript> scripts;
+  for (const ListenerIndices& indices :
+       list_listener_assignments(script.layout, backend.get_settings().count_listeners()).entries)
+    scripts.push_back(assign_listeners(script, indices));
+  return scripts;
 }
 
 TracingPolicy get_tracing_policy(const worker_protocol::Job& job) {
@@ -243,8 +256,9 @@ Result<JobRunner::Report> JobRunner::run_start_review(
   TOCSIN_ASSIGN_OR_RETURN(script, decode_script(request.script()));
   TOCSIN_ASSIGN_OR_RETURN(bug, decode_bug(request.bug()));
   TOCSIN_ASSIGN_OR_RETURN(samples, decode_scripts(request.samples()));
-  fill_script(replayer_.get_backend(), script);
-  TOCSIN_ASSIGN_OR_RETURN(gap, find_start_dependency(replayer_, script, bug, samples, known_bugs_));
+  const auto scripts = list_local_scripts(replayer_.get_backend(), std::move(script));
+  TOCSIN_ASSIGN_OR_RETURN(gap,
+                          find_start_dependency(replayer_, scripts, bug, samples, known_bugs_));
   Report report;
   if (gap) *report.mutable_gap() = encode_gap(*gap);
   return report;
@@ -253,11 +267,16 @@ Result<JobRunner::Report> JobRunner::run_start_review(
 Result<JobRunner::Report> JobRunner::run_derivation(
     const worker_protocol::DerivationRequest& request) {
   TOCSIN_ASSIGN_OR_RETURN(script, decode_script(request.script()));
-  fill_script(replayer_.get_backend(), script);
   const ProofRequest proof_request{
       .tracing = TracingPolicy::WhenUnproven, .trusts_known_bugs = true, .follows_any_timer = true};
-  TOCSIN_ASSIGN_OR_RETURN(verification,
-                          classify_script(replayer_, script, proof_request, known_bugs_));
+  Result<Verification> classified = Verification();
+  for (const ReplayScript& local : list_local_scripts(replayer_.get_backend(), std::move(script))) {
+    replayer_.reset_assumptions();
+    Result<Verification> other = classify_script(replayer_, local, proof_request, known_bugs_);
+    if (classified || (other && other->proof)) classified = std::move(other);
+    if (classified && classified->proof) break;
+  }
+  TOCSIN_ASSIGN_OR_RETURN(verification, std::move(classified));
   Report report;
   set_verdict(report, verification.result);
   if (!verification.proof) return report;

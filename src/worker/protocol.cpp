@@ -114,6 +114,9 @@ Result<SessionResult> decode_verdict(const worker_protocol::Report& message) {
     return make_error("call_evidence={} is unknown", message.call_evidence());
   result.call_evidence = static_cast<CallEvidence>(message.call_evidence());
   result.check.is_hardening_abort = message.is_hardening_abort();
+  const ByteView indices =
+      ByteView(message.listener_indices()).substr(0, kMaxScriptConnectionCount);
+  result.check.listener_indices = {indices.begin(), indices.end()};
   return result;
 }
 

@@ -13,7 +13,10 @@ from toys.client import run_session as run_toy_session
 
 TRIGGER = b"A" * 120
 PASSWORD = b"dummy7secret"
-DIGEST = functools.reduce(lambda digest, byte: (digest * 31 + byte) % 2**32, PASSWORD, 0)
+
+
+def make_hashed_account(password):
+    return b"digest %d" % functools.reduce(lambda sum, byte: (sum * 31 + byte) % 2**32, password, 0)
 
 
 @pytest.fixture
@@ -92,8 +95,11 @@ def test_alert_omits_every_value_that_the_proof_does_not_need(start_hosts):
     assert [value for value in values if value in alert] == []
 
 
-def test_hashed_password_is_published_and_reported(start_hosts):
-    origin, receiver = start_hosts("password_login.c", [b"digest %d" % DIGEST] * 2, "-DIS_HASHED")
+def test_hashed_password_is_published_and_reported_if_the_operator_allows_it(start_hosts):
+    accounts = [make_hashed_account(PASSWORD)] * 2
+    origin, receiver = start_hosts(
+        "password_login.c", accounts, "-DIS_HASHED", publish_credentials="when-needed"
+    )
     run_session(origin.port, b"LOGIN " + PASSWORD, TRIGGER)
     assert PASSWORD in export_raised_alert(origin)
     wait_for_coverage(receiver)
@@ -105,16 +111,27 @@ def test_hashed_password_is_published_and_reported(start_hosts):
     assert list_credential_warnings(origin) == []
 
 
-def test_hashed_password_can_be_withheld(start_hosts):
-    accounts = [b"digest %d" % DIGEST] * 2
-    origin, receiver = start_hosts(
-        "password_login.c", accounts, "-DIS_HASHED", publish_credentials="never"
-    )
-    run_session(origin.port, b"LOGIN " + PASSWORD, TRIGGER)
-    assert PASSWORD not in export_raised_alert(origin)
+@pytest.mark.parametrize(
+    "password",
+    [PASSWORD, *("пароль".encode(encoding) for encoding in ("utf-8", "koi8-r"))],
+    ids=["ascii", "utf-8", "koi8-r"],
+)
+def test_hashed_password_is_withheld_by_default(start_hosts, password):
+    accounts = [make_hashed_account(password)] * 2
+    origin, receiver = start_hosts("password_login.c", accounts, "-DIS_HASHED")
+    run_session(origin.port, b"LOGIN " + password, TRIGGER)
+    assert password not in export_raised_alert(origin)
     assert list_credential_warnings(origin) == []
     wait_for_service(receiver, lambda status: status["unverifiable_check_count"])
     assert receiver.get_service_status()["refuted_check_count"] == 0
+
+
+def test_traced_proof_omits_the_earlier_requests(start_hosts):
+    (origin,) = start_hosts("status_port.c", [b""])
+    records = [b"STORE customer=Margarethe", b"STORE user=olaf password=" + PASSWORD]
+    run_session(origin.port, *records, b"PRINT " + "box; inertmissingtool".encode("utf-16-le"))
+    assert b"STORE" not in export_raised_alert(origin)
+    assert list_credential_warnings(origin) == []
 
 
 def test_password_stays_for_hosts_that_fill_no_placeholder(start_hosts):

@@ -72,6 +72,19 @@ Result<std::optional<Path>> find_replaced_file(const Json& running_build,
   return matches.empty() ? std::nullopt : std::optional<Path>(matches[0]);
 }
 
+// The table of an attached service need not name its ports, nor say which of them speak TLS.
+void inherit_listeners(const Json& running_build, ReplicaSpec& spec) {
+  std::vector<PrivateListener> listeners;
+  for (const Json& listener : running_build.value("listeners", Json::array())) {
+    listeners.push_back({listener.at("is_udp").get<bool>() ? Protocol::Udp : Protocol::Tcp,
+                         listener.at("port"), listener.at("uses_tls")});
+  }
+  if (listeners.empty()) return;
+  spec.protocol = listeners.front().protocol;
+  spec.settings.has_found_tls = listeners.front().uses_tls;
+  spec.settings.extra_listeners = {listeners.begin() + 1, listeners.end()};
+}
+
 Result<ReplicaSpec> inherit_settings(const SupervisorSettings& settings, const Json& running_build,
                                      const Arguments& command) {
   TOCSIN_ASSIGN_OR_RETURN(
@@ -86,6 +99,8 @@ Result<ReplicaSpec> inherit_settings(const SupervisorSettings& settings, const J
   running_build.at("scratch_directories").get_to(spec.scratch_directories);
   running_build.at("runtime_directories").get_to(spec.runtime_directories);
   spec.hidden_paths = running_build.value("hidden_paths", spec.hidden_paths);
+  spec.interface_names = running_build.value("interface_names", spec.interface_names);
+  if (settings.command.empty()) inherit_listeners(running_build, spec);
   return spec;
 }
 

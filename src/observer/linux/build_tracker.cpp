@@ -2,6 +2,8 @@
 
 #include <sys/stat.h>
 
+#include <fstream>
+
 #include "observer/linux/service_root.h"
 #include "platform/clock.h"
 #include "sandbox/linux/confinement/replica_root.h"
@@ -43,6 +45,19 @@ std::set<std::string> list_source_paths(const ReplicaSpec& spec) {
       paths.insert(path);
   }
   return paths;
+}
+
+// Of the process's network namespace, except loopback. See proc_pid_net(5).
+std::set<std::string> list_interface_names(int process_id) {
+  std::set<std::string> names;
+  std::ifstream table(fmt::format("/proc/{}/net/dev", process_id));
+  for (std::string line; std::getline(table, line);) {
+    const std::size_t begin = line.find_first_not_of(' ');
+    if (const std::size_t end = line.find(':'); end != std::string::npos)
+      names.insert(line.substr(begin, end - begin));
+  }
+  names.erase("lo");
+  return names;
 }
 
 }  // namespace
@@ -102,8 +117,14 @@ std::map<std::string, ReplicaFile> BuildTracker::open_new_code(const ServerSnaps
   std::set<std::pair<std::uint64_t, std::uint64_t>> data_inodes;
   const Path prefix = find_root_prefix(server.process_id);
   for (const auto& [mapped_path, link] : server.mapped_code) {
-    const std::string path = remove_root_prefix(mapped_path, prefix);
+    std::string path = remove_root_prefix(mapped_path, prefix);
     const FileMetadata metadata = read_file_metadata(link);
+    // See read_executable_path.
+    if (path == "/") {
+      const Path executable = fmt::format("/proc/{}/exe", server.process_id);
+      if (!metadata.is_same_file(read_file_metadata(executable))) continue;
+      path = server.launch.command.program;
+    }
     const auto is_mapped_file = [&](const auto& entry) {
       const ReplicaFile& file = entry.second;
       return file.descriptor && (file.role == FileRole::Code || is_libc_plugin(entry.first)) &&
@@ -141,6 +162,7 @@ ReplicaSpec BuildTracker::describe_server(const ServerSnapshot& server) const {
                    .files = kept_files_,
                    .has_own_root = root_ != "/",
                    .activated_sockets = launch.activated_sockets,
+                   .interface_names = list_interface_names(server.process_id),
                    .settings = settings_.replica};
   std::ranges::copy(server.listed_files, std::back_inserter(spec.settings.files));
   std::vector<PrivateListener>& extra_listeners = spec.settings.extra_listeners;

@@ -121,6 +121,21 @@ bool is_same_program(const Path& path, const Path& executable) {
   return std::filesystem::weakly_canonical(path, error) == executable;
 }
 
+// Replacing a file detaches the mounts on it, such as that of a unit's ExecPaths=. /proc then shows
+// "/" for its path, and only the argument of the execve names it.
+std::string read_executable_path(const ServiceProcess& process) {
+  const std::string link = read_task_link(process.task_id, "exe");
+  if (link != "/") return remove_root_prefix(link, find_root_prefix(process.task_id));
+  const Path path =
+      Path(read_task_link(process.task_id, "cwd")) /
+      read_task_string(process.task_id, read_initial_stack(process).auxiliary_values[AT_EXECFN],
+                       kMaxStringBytes);
+  std::error_code error;
+  // Another root's symlinks cannot be followed from here.
+  return find_service_root(process.task_id) == "/" ? std::filesystem::weakly_canonical(path, error)
+                                                   : path.lexically_normal();
+}
+
 // A server may have left the directory to which its relative arguments refer. Returns the first
 // candidate in which most of them exist.
 std::string choose_working_directory(const Launch& launch, const std::string& current_directory,
@@ -221,7 +236,7 @@ Launch LaunchHistory::recover_launch(const ServiceProcess& process,
 
 Result<Launch> LaunchHistory::find_launch(const ServiceProcess& process) const {
   const Path prefix = find_root_prefix(process.task_id);
-  const std::string executable = remove_root_prefix(read_task_link(process.task_id, "exe"), prefix);
+  const std::string executable = read_executable_path(process);
   const auto observed = std::ranges::find_if(
       launches_, [&](const auto& entry) { return entry.first == process.arguments_address; });
   Launch launch =

@@ -23,9 +23,8 @@ bool is_file_mapped(AddressSpace& memory, FileId file_id) {
 DataTransfers::DataTransfers(TraceState& state, const Replica& replica,
                              DescriptorTable& descriptors, const Session& session)
     : state_(state), replica_(replica), descriptors_(descriptors) {
-  if (const ReplicaSpec& spec = replica.get_spec(); spec.protocol == Protocol::Tcp) {
-    unread_preamble_bytes_ = spec.settings.connection_preamble.size();
-  }
+  if (descriptors.get_client_protocol() == Protocol::Tcp)
+    unread_preamble_bytes_ = replica.get_spec().settings.connection_preamble.size();
   for (const Bytes& message : session) message_ends_.push_back(input_.append(message).size());
   state.trace.has_data_flow = state.options.tracks_input;
 }

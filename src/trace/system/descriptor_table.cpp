@@ -11,11 +11,11 @@ namespace {
 
 constexpr std::size_t kMaxEntryCount = 64;
 
-DescriptorTable::Entry make_entry(FileDescriptor duplicate, const ReplicaSpec& spec) {
+DescriptorTable::Entry make_entry(FileDescriptor duplicate, const PrivateListener& listener) {
   using Peer = DescriptorTable::Peer;
   if (const auto endpoint = get_bound_endpoint(duplicate.get())) {
-    const bool is_client =
-        endpoint->port == spec.port && get_socket_protocol(duplicate.get()) == spec.protocol;
+    const bool is_client = endpoint->port == listener.port &&
+                           get_socket_protocol(duplicate.get()) == listener.protocol;
     if (is_lingering_socket(duplicate.get())) duplicate.reset();
     return {.peer = is_client ? Peer::Client : Peer::Other, .duplicate = std::move(duplicate)};
   }
@@ -32,7 +32,7 @@ const DescriptorTable::Entry& DescriptorTable::get_entry(int task_id, std::uint6
   if (entries_.size() == kMaxEntryCount) clear();
   FileDescriptor duplicate = duplicate_task_descriptor(task_id, key.second, key.first);
   if (!duplicate.is_valid()) return unknown_entry_;
-  return entries_[key] = make_entry(std::move(duplicate), replica_.get_spec());
+  return entries_[key] = make_entry(std::move(duplicate), listener_);
 }
 
 void DescriptorTable::remove_closed_entries(const SystemCall& call) {

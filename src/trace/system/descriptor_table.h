@@ -16,7 +16,7 @@ using FileId = std::pair<std::uint64_t, std::uint64_t>;
 // must not outlive the service's descriptor.
 class DescriptorTable {
  public:
-  // Client stands for any socket on the service's port, the listener included.
+  // Client stands for any socket on the traced session's port, the listener included.
   enum class Peer : std::uint8_t { Client, RandomDevice, Other, Unknown };
   struct Entry {
     Peer peer = Peer::Unknown;
@@ -25,8 +25,11 @@ class DescriptorTable {
         duplicate;  // Invalid for a lingering socket, whose close could block the tracer.
   };
 
-  explicit DescriptorTable(const Replica& replica) : replica_(replica) {}
+  DescriptorTable(const Replica& replica, std::size_t listener_index)
+      : replica_(replica),
+        listener_(list_replica_listeners(replica.get_spec()).at(listener_index)) {}
 
+  [[nodiscard]] Protocol get_client_protocol() const { return listener_.protocol; }
   // The result is valid until the next call.
   [[nodiscard]] const Entry& get_entry(int task_id, std::uint64_t descriptor);
   // Call before and after each system call that the tracee runs.
@@ -36,6 +39,7 @@ class DescriptorTable {
 
  private:
   const Replica& replica_;
+  PrivateListener listener_;
   std::map<std::pair<int, int>, Entry> entries_;  // By descriptor and process ID.
   Entry unknown_entry_;
 };

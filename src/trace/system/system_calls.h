@@ -16,7 +16,7 @@ class SystemCalls {
  public:
   SystemCalls(TraceState& state, const Replica& replica, const Session& session)
       : state_(state),
-        descriptors_(replica),
+        descriptors_(replica, state.options.listener_index),
         transfers_(state, replica, descriptors_, session),
         proxy_(replica, descriptors_, transfers_) {}
 

@@ -45,6 +45,15 @@ std::vector<binding::ConfigurationText> list_configuration_texts(const ReplicaSp
   return texts;
 }
 
+bool has_file_name(const ReplicaSpec& spec, ByteView name) {
+  const auto has_name = [&](const auto& entry) {
+    const ByteView file_name = ByteView(entry.first).substr(entry.first.rfind('/') + 1);
+    return file_name == name || file_name.substr(0, file_name.rfind('.')) == name;
+  };
+  return std::ranges::any_of(spec.files, has_name) ||
+         std::ranges::any_of(spec.data_files, has_name);
+}
+
 CodeWords::CodeWords(const ReplicaSpec& spec) {
   // The service's own files come first, because they hold most of its words.
   std::vector<CodeFile> other_files;
@@ -73,6 +82,15 @@ bool CodeWords::is_code_word(ByteView word, bool includes_c_library) {
 bool CodeWords::is_program_word(ByteView word) {
   return std::ranges::any_of(std::span(files_).first(program_file_count_),
                              [&](CodeFile& code) { return has_word(code, word); });
+}
+
+bool CodeWords::is_program_constant(ByteView word) {
+  return std::ranges::any_of(std::span(files_).first(program_file_count_), [&](CodeFile& code) {
+    if (has_word(code, word)) return true;
+    return code.elf && (binding::has_immediate_word(code.elf->get_section_content(".text"), word) ||
+                        code.elf->get_section_content(".rodata").find('\0' + Bytes(word) + '\0') !=
+                            ByteView::npos);
+  });
 }
 
 bool CodeWords::has_word(CodeFile& code, ByteView word) {

@@ -14,15 +14,19 @@ namespace tocsin {
 [[nodiscard]] std::vector<binding::ConfigurationText> list_configuration_texts(
     const ReplicaSpec& spec);
 
+// As ReplayBackend::is_file_name. An extension is optional.
+[[nodiscard]] bool has_file_name(const ReplicaSpec& spec, ByteView name);
+
 // Searches the constants of a build. Files are mapped at their first search. `spec` must outlive
 // it.
 class CodeWords {
  public:
   explicit CodeWords(const ReplicaSpec& spec);
 
-  // These two are as in ReplayBackend.
+  // These are as in ReplayBackend.
   [[nodiscard]] bool is_code_word(ByteView word, bool includes_c_library);
   [[nodiscard]] bool is_program_word(ByteView word);
+  [[nodiscard]] bool is_program_constant(ByteView word);
 
  private:
   struct CodeFile {

@@ -46,6 +46,12 @@ class ReplicaBackend final : public ReplayBackend {
   [[nodiscard]] bool is_program_word(ByteView word) const override {
     return code_words_.is_program_word(word);
   }
+  [[nodiscard]] bool is_program_constant(ByteView word) const override {
+    return code_words_.is_program_constant(word);
+  }
+  [[nodiscard]] bool is_file_name(ByteView name) const override {
+    return has_file_name(replicas_.get_spec(), name);
+  }
   bool select_helpers(const HelperSelector& selector) override {
     helper_selector_ = selector;
     return true;

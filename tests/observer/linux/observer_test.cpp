@@ -85,6 +85,36 @@ TEST_F(ObservedServiceTest, replica_runs_the_program_that_an_update_has_replaced
   EXPECT_EQ(FixturePool(updated.replica_spec).run_command("echo a"), "a");
 }
 
+// As with a unit's ExecPaths=.
+TEST_F(ObservedServiceTest, replica_runs_a_mounted_program_that_an_update_has_replaced) {
+  const std::string program =
+      write_service_file("service", require_value(read_file(kFixtureService)));
+  start_service({"unshare", "--mount", "sh", "-c",
+                 R"(mount --bind "$0" "$0" && exec "$0" single 7000)", program});
+  ASSERT_TRUE(wait_until([&] { return run_command("echo a") == "a"; }));
+  write_service_file("service", require_value(read_file(kStaticFixtureService)));
+  attach_service();
+  const ReplicaSpec spec = wait_for_start().replica_spec;
+  ASSERT_EQ(spec.program, program);
+  EXPECT_EQ(require_value(read_open_file(spec.files.at(program).descriptor->get())),
+            require_value(read_file(kFixtureService)));
+  EXPECT_EQ(FixturePool(spec).run_command("echo a"), "a");
+}
+
+TEST_F(ObservedServiceTest, replica_has_the_interface_that_the_service_names) {
+  const std::string script = write_service_file("server.py", R"(#!/usr/bin/python3 -B
+import socket
+socket.socket().setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, b"uplink0")
+listener = socket.create_server(("", 7000))
+while True:
+    with listener.accept()[0] as client:
+        client.sendall(client.recv(64))
+)");
+  const RunningService service = attach_after_start(
+      {"sh", "-c", R"(ip link add uplink0 type veth peer name peer0 && exec "$0")", script}, "a");
+  EXPECT_EQ(FixturePool(service.replica_spec).run_command("a"), "a");
+}
+
 TEST_F(ObservedServiceTest, next_agent_gets_the_state_and_the_crash_that_it_missed) {
   const RunningService first = attach_after_start({kFixtureService, "forking", "7000"}, "echo a");
   client_.reset();

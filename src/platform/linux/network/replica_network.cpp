@@ -72,6 +72,20 @@ sockaddr_in get_own_address(int socket) {
   return address;
 }
 
+// The rest of the request follows `message`. A failure sets errno.
+bool send_route_request(const nlmsghdr& message) {
+  struct {
+    nlmsghdr message;
+    nlmsgerr status;
+  } reply{};
+  const FileDescriptor kernel(socket(AF_NETLINK, SOCK_DGRAM | kSocketFlags, NETLINK_ROUTE));
+  if (send(kernel.get(), &message, message.nlmsg_len, 0) < 0 ||
+      recv(kernel.get(), &reply, sizeof(reply), 0) != sizeof(reply))
+    return false;
+  errno = -reply.status.error;
+  return reply.status.error == 0;
+}
+
 }  // namespace
 
 Result<> enable_loopback_interface() {
@@ -85,6 +99,43 @@ Result<> add_loopback_address(const std::string& address, std::size_t alias_inde
   ifreq request{};
   std::memcpy(&request.ifr_addr, &socket_address, sizeof(socket_address));
   return configure_interface(fmt::format("lo:{}", alias_index), SIOCSIFADDR, request);
+}
+
+Result<> add_loopback_name(const std::string& name, std::uint8_t index) {
+  constexpr std::uint16_t kFlags = NLM_F_REQUEST | NLM_F_ACK | NLM_F_CREATE;
+  constexpr std::uint32_t kFirstAddress = 0x7f020001;
+  const unsigned interface_index = if_nametoindex("lo");
+  std::array<char, IFNAMSIZ> text{};
+  name.copy(text.data(), text.size() - 1);
+  const struct {
+    nlmsghdr message;
+    ifinfomsg link;
+    rtattr list_header;
+    rtattr name_header;
+    std::array<char, IFNAMSIZ> name;
+  } name_request = {
+      {.nlmsg_len = sizeof(name_request), .nlmsg_type = RTM_NEWLINKPROP, .nlmsg_flags = kFlags},
+      {.ifi_index = static_cast<int>(interface_index)},
+      {RTA_LENGTH(RTA_LENGTH(IFNAMSIZ)), IFLA_PROP_LIST | NLA_F_NESTED},
+      {RTA_LENGTH(IFNAMSIZ), IFLA_ALT_IFNAME},
+      text};
+  const struct {
+    nlmsghdr message;
+    ifaddrmsg interface;
+    rtattr address_header;
+    in_addr address;
+    rtattr label_header;
+    std::array<char, IFNAMSIZ> label;
+  } address_request = {
+      {.nlmsg_len = sizeof(address_request), .nlmsg_type = RTM_NEWADDR, .nlmsg_flags = kFlags},
+      {.ifa_family = AF_INET, .ifa_prefixlen = 24, .ifa_index = interface_index},
+      {RTA_LENGTH(sizeof(in_addr)), IFA_LOCAL},
+      {htonl(kFirstAddress + (index << 8))},
+      {RTA_LENGTH(IFNAMSIZ), IFA_LABEL},
+      text};
+  if (send_route_request(name_request.message) && send_route_request(address_request.message))
+    return {};
+  return make_system_error("cannot give the loopback interface the name={}", name);
 }
 
 Result<> add_local_route(const std::string& address) {
@@ -109,16 +160,7 @@ Result<> add_local_route(const std::string& address) {
                destination.sin_addr,
                {RTA_LENGTH(sizeof(std::uint32_t)), RTA_OIF},
                if_nametoindex("lo")};
-  struct {
-    nlmsghdr message;
-    nlmsgerr status;
-  } reply{};
-  const FileDescriptor kernel(socket(AF_NETLINK, SOCK_DGRAM | kSocketFlags, NETLINK_ROUTE));
-  if (send(kernel.get(), &request, sizeof(request), 0) >= 0 &&
-      recv(kernel.get(), &reply, sizeof(reply), 0) == sizeof(reply)) {
-    if (reply.status.error == 0) return {};
-    errno = -reply.status.error;
-  }
+  if (send_route_request(request.message)) return {};
   return make_system_error("cannot add a local route for address={}", address);
 }
 

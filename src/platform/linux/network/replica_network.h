@@ -13,6 +13,9 @@
 namespace tocsin {
 
 [[nodiscard]] Result<> enable_loopback_interface();
+// Makes `name` an alternative name of the loopback interface, and the label of 127.2.`index`.1. So
+// both if_nametoindex and getifaddrs find it.
+[[nodiscard]] Result<> add_loopback_name(const std::string& name, std::uint8_t index);
 // Makes any IPv4 address local. alias_index must differ between addresses.
 [[nodiscard]] Result<> add_loopback_address(const std::string& address, std::size_t alias_index);
 // Lets sockets bind to an IPv4 address that no interface has, so that it does not look local.

@@ -66,6 +66,8 @@ Result<> confine_init(const ReplicaSpec& spec, int channel) {
   TOCSIN_RETURN_IF_ERROR(enter_directory(spec.working_directory));
   set_kernel_limits(spec);
   TOCSIN_RETURN_IF_ERROR(enable_loopback_interface());
+  for (std::uint8_t index = 0; const std::string& name : spec.interface_names)
+    TOCSIN_RETURN_IF_ERROR(add_loopback_name(name, index++));
   if (spec.settings.remote_preamble) TOCSIN_RETURN_IF_ERROR(add_local_route(kRemoteClientAddress));
   // execve gives root the bounding set. With chroot it can get no further than the replica's root,
   // which covers the root of the mount namespace.

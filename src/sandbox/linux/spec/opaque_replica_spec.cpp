@@ -111,6 +111,12 @@ nlohmann::json OpaqueReplicaSpec::describe_build() const {
              {"hidden_paths", spec.hidden_paths},
              {"files", Json::array()},
              {"symlinks", Json::array()}};
+  build["interface_names"] = spec.interface_names;
+  for (const PrivateListener& listener : list_replica_listeners(spec)) {
+    build["listeners"].push_back({{"is_udp", listener.protocol == Protocol::Udp},
+                                  {"port", listener.port},
+                                  {"uses_tls", listener.uses_tls}});
+  }
   for (const auto& [path, file] : spec.files) {
     if (file.role != FileRole::Seed) build["files"].push_back(path);
     if (file.role == FileRole::Support && !file.is_private) build["public_files"].push_back(path);

@@ -109,6 +109,8 @@ struct ReplicaSpec {
   std::set<std::string> consulted_paths;
   // If not empty, the reason why the spec is incomplete. No pool is created from it.
   std::string setup_error;
+  // Further names of a replica's loopback interface, for a start that fails without the host's.
+  std::set<std::string> interface_names{};
 
   ReplicaSettings settings;
 };

@@ -113,6 +113,21 @@ std::map<std::string, FileOwner> read_owners(const ReplicaSpec& spec) {
   return owners;
 }
 
+// Returns those of spec.interface_names that the command or a copied file mentions.
+std::set<std::string> list_named_interfaces(const ReplicaSpec& spec) {
+  constexpr std::size_t kMaxInterfaceCount = 32;
+  std::set<std::string> names;
+  for (const std::string& name : spec.interface_names) {
+    const auto has_name = [&](ByteView text) { return text.find(name) != ByteView::npos; };
+    const auto has_name_in_file = [&](const auto& entry) { return has_name(entry.second.content); };
+    if (names.size() < kMaxInterfaceCount && (std::ranges::any_of(spec.arguments, has_name) ||
+                                              std::ranges::any_of(spec.environment, has_name) ||
+                                              std::ranges::any_of(spec.files, has_name_in_file)))
+      names.insert(name);
+  }
+  return names;
+}
+
 bool has_helper_program(const ReplicaSpec& spec) {
   constexpr int kMaxDepth = 2;
   for (const std::string& directory : spec.helper_paths) {
@@ -219,6 +234,10 @@ class SpecDiscovery {
     const auto has_failed = [&] {
       return start && !start->is_ready && start->open_listeners.empty();
     };
+    if (has_failed() && !list_named_interfaces(builder_.get_spec()).empty()) {
+      has_interfaces_ = true;
+      start = repeat_start();
+    }
     // It makes each start slower, so it is used only where it is needed.
     if (has_failed() && !start->has_stalled) {
       emulates_owners_ = true;
@@ -379,6 +398,7 @@ class SpecDiscovery {
         spec.substituted_paths.insert(path);
       }
     }
+    spec.interface_names = has_interfaces_ ? list_named_interfaces(spec) : std::set<std::string>();
     if (has_large_scratch_) spec.settings.limits.max_scratch_bytes = kLargeScratchBytes;
     if (emulates_owners_) spec.emulated_owners = read_owners(spec);
     if (!is_activated_) {
@@ -410,6 +430,7 @@ class SpecDiscovery {
   const DiscoveryOptions& options_;
   bool is_activated_;
   bool emulates_owners_ = false;
+  bool has_interfaces_ = false;
   std::map<std::string, ReplicaFile> running_files_;
   std::set<Path> start_paths_;  // Those of the host that a start has used or looked for.
   std::set<Path> used_paths_;   // Those of them with another access than a lookup.

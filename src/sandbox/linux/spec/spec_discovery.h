@@ -25,6 +25,7 @@ struct DiscoveryOptions {
 // - The open Code files of `spec` are the running ones. They stay, even if replaced on disk.
 // - It adds code and configuration, also what add_nearby_files expects requests to need, and no
 //   data's content. A program or library that is_installed_file rejects for start_time_ns is data.
+// - spec.interface_names are those of the service's network. The result has the needed ones.
 // - Files are read with the caller's permissions. The caller meets those of probe_replica_start.
 // A replica that still fails is no error: the pool that starts it reports why.
 [[nodiscard]] Result<ReplicaSpec> discover_replica_spec(const ReplicaSpec& spec,

@@ -89,6 +89,7 @@ sandbox_wire::Spec encode_replica_spec(const ReplicaSpec& spec, std::vector<int>
   message.set_has_own_root(spec.has_own_root);
   message.set_requires_client_certificate(spec.requires_client_certificate);
   encode_strings(spec.substituted_paths, message.mutable_substituted_paths());
+  encode_strings(spec.interface_names, message.mutable_interface_names());
   encode_strings(spec.helper_paths, message.mutable_helper_paths());
   for (const auto& [path, target] : spec.symlinks)
     encode_pair(path, target, message.add_symlinks());
@@ -135,6 +136,7 @@ Result<ReplicaSpec> decode_replica_spec(const sandbox_wire::Spec& message,
   spec.has_own_root = message.has_own_root();
   spec.requires_client_certificate = message.requires_client_certificate();
   decode_strings(message.substituted_paths(), spec.substituted_paths);
+  decode_strings(message.interface_names(), spec.interface_names);
   decode_strings(message.helper_paths(), spec.helper_paths);
   for (const auto& entry : message.data_files())
     spec.data_files[entry.path()] = {entry.mode(), entry.size_bytes()};
