@@ -221,6 +221,25 @@ RedactedAlert redact_alert(Replayer& replayer, const Alert& alert, const Bug& bu
   return {replace_script(alert, std::move(script)), has_credential};
 }
 
+std::optional<ReplayScript> withhold_credentials(const ReplayBackend& backend,
+                                                 ReplayScript script) {
+  const ReplicaSettings& settings = backend.get_settings();
+  if (settings.credential_disclosure != CredentialDisclosure::Never || !settings.login.empty())
+    return std::nullopt;
+  const Redactor redactor(backend, {.messages = script.messages});
+  ReplayScript redacted = script;
+  redactor.add_placeholders(redacted);
+  bool is_changed = false;
+  for (const auto& [position, may_be_hashed] : redactor.list_credentials(redacted, {})) {
+    if (!may_be_hashed) continue;
+    script.messages[position.message_index].replace(position.range.begin, position.range.size(),
+                                                    position.range.size(),
+                                                    binding::kCredentialFiller);
+    is_changed = true;
+  }
+  return is_changed ? std::optional(std::move(script)) : std::nullopt;
+}
+
 FilledAlert fill_alert(const ReplayBackend& backend, const Alert& alert) {
   ReplayScript script = to_script(alert);
   if (!binding::has_placeholders(script)) return {alert};

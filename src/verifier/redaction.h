@@ -24,6 +24,10 @@ struct RedactedAlert {
                                          std::span<const Effect> effects,
                                          const KnownBugs& known_bugs);
 
+// Returns a benign session without the values that an alert would withhold, if it has any.
+[[nodiscard]] std::optional<ReplayScript> withhold_credentials(const ReplayBackend& backend,
+                                                               ReplayScript script);
+
 // Returns the alert with this host's values in its placeholders. is_certain says whether those are
 // likely the origin's.
 struct FilledAlert {

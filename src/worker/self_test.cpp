@@ -5,6 +5,7 @@
 #include "platform/clock.h"
 #include "verifier/fidelity.h"
 #include "verifier/late_violation.h"
+#include "verifier/redaction.h"
 #include "verifier/session_input.h"
 #include "verifier/substitute_dependency.h"
 #include "worker/protocol.h"
@@ -48,6 +49,19 @@ Result<Observation> replay_probe(Replayer& replayer, const ReplicaSettings& sett
   return observation;
 }
 
+// Other hosts get no password that replicas hold only as a hash, so their replays end at its login.
+Fidelity measure_fidelity_of_peers(Replayer& replayer, const ReplayScript& sample) {
+  const std::optional<ReplayScript> script = withhold_credentials(replayer.get_backend(), sample);
+  if (!script) return {};
+  const Result<Fidelity> fidelity = replayer.observe_script(*script, /*inspects_heap=*/false)
+                                        .and_then([&](const Observation& run) {
+                                          return measure_fidelity(replayer, sample, run);
+                                        });
+  if (!fidelity || fidelity->reach != ReplayReach::Login) return {};
+  return {ReplayReach::Login,
+          "an alert withholds its password, which replicas have only as a hash"};
+}
+
 // The result is the furthest reach of at least half of the samples' bytes. So neither one session
 // that needs live data decides it, nor one that has only a handshake.
 Result<Observation> replay_samples(Replayer& replayer, std::vector<ReplayScript> samples,
@@ -80,6 +94,7 @@ Result<Observation> replay_samples(Replayer& replayer, std::vector<ReplayScript>
       continue;
     }
     TOCSIN_ASSIGN_OR_RETURN(fidelity, measure_fidelity(replayer, sample, observation));
+    if (fidelity.reach == ReplayReach::End) fidelity = measure_fidelity_of_peers(replayer, sample);
     if (fidelity.reach == ReplayReach::Divergence) {
       TOCSIN_RETURN_IF_ERROR(visit_other_sockets(replayer, sample, [&](Observation& other) {
         return measure_fidelity(replayer, sample, other).map([&](const Fidelity& result) {

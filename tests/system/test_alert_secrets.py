@@ -126,6 +126,32 @@ def test_hashed_password_is_withheld_by_default(start_hosts, password):
     assert receiver.get_service_status()["refuted_check_count"] == 0
 
 
+@pytest.mark.xfail(reason="see docs/known-issues.md")
+def test_other_host_verifies_an_exploit_behind_a_hashed_password(start_hosts):
+    accounts = [make_hashed_account(PASSWORD)] * 2
+    origin, receiver = start_hosts("password_login.c", accounts, "-DIS_HASHED")
+    run_session(origin.port, b"LOGIN " + PASSWORD, TRIGGER)
+    wait_for_service(
+        receiver, lambda status: status["unverifiable_check_count"] or status["filter_count"]
+    )
+    assert receiver.get_service_status()["filter_count"] == 1
+
+
+@pytest.mark.parametrize(
+    "account, flags, expected",
+    [
+        (b"password " + PASSWORD, "", "passed"),
+        (make_hashed_account(PASSWORD), "-DIS_HASHED", "passed_until_login"),
+    ],
+    ids=["plain", "hashed"],
+)
+def test_status_shows_a_withheld_login_before_any_alert(start_hosts, account, flags, expected):
+    (host,) = start_hosts("password_login.c", [account], flags)
+    assert run_session(host.port, b"LOGIN " + PASSWORD, b"crate") == [b"OK", b"OK"]
+    wait_until(lambda: host.run("service", "test", "toy", "--recent", check=False).returncode == 0)
+    assert host.get_service_status()["replica_test"] == expected
+
+
 def test_traced_proof_omits_the_earlier_requests(start_hosts):
     (origin,) = start_hosts("status_port.c", [b""])
     records = [b"STORE customer=Margarethe", b"STORE user=olaf password=" + PASSWORD]

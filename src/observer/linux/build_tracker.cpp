@@ -16,6 +16,8 @@ namespace {
 constexpr Duration kFileTimeResolution = std::chrono::milliseconds(10);
 // A start opens its ports one by one, and a session may open one briefly.
 constexpr Duration kPortSettlingTime = std::chrono::seconds(1);
+// A start script may write the configuration before it runs the server.
+constexpr Duration kStartScriptTime = std::chrono::seconds(1);
 constexpr Duration kRetryInterval = std::chrono::seconds(10);
 
 auto get_port(const BackendRoute& route) { return std::pair(route.protocol, route.backend.port); }
@@ -72,7 +74,76 @@ void BuildTracker::set_settings(const SupervisorSettings& settings) {
 
 void BuildTracker::accept_installed_files() { installation_time_ns_ = get_unix_time_ns(); }
 
-BuildTracker::Change BuildTracker::find_change(const Launch& launch, Cause cause) const {
+void BuildTracker::update_reads(int server_id) {
+  if (!std::exchange(has_pending_reads_, recording_.has_value())) reads_.clear_reads();
+  std::set<std::string> directories;
+  for (const auto& [path, file] : kept_files_) {
+    if (file.role == FileRole::Configuration) directories.insert(Path(path).parent_path());
+  }
+  reads_.update(root_, directories, server_id);
+}
+
+std::set<std::string> BuildTracker::list_read_paths(Cause cause) const {
+  std::set<std::string> paths;
+  if (cause == Cause::Scan && !reads_.has_any_read()) return paths;
+  const bool has_signal = cause == Cause::Reload;
+  // Without a signal, what the service writes itself is its state, which must not change its build.
+  const auto may_have_read = [&](const std::string& path) {
+    return reads_.has_read(path) ? has_signal || !reads_.has_written(path)
+                                 : has_signal && !reads_.is_watched(path);
+  };
+  bool has_configuration = false;
+  bool is_reloading = false;
+  for (const auto& [path, file] : kept_files_) {
+    has_configuration |= file.role == FileRole::Configuration;
+    is_reloading |= file.role == FileRole::Configuration && may_have_read(path);
+  }
+  is_reloading =
+      has_signal ? is_reloading || !has_configuration : is_reloading && !reads_.has_any_write();
+  const auto is_read = [&](const std::string& path) {
+    const auto file = kept_files_.find(path);
+    // Nothing shows whether it has followed a symlink, listed a directory or missed a file.
+    if (file == kept_files_.end())
+      return is_reloading || (has_signal && build_ && build_->spec.symlinks.contains(path));
+    // A reload loads no code again.
+    return file->second.role != FileRole::Code &&
+           (may_have_read(path) ||
+            (is_reloading && !has_code_name(path) && read_version(root_, path).mode == 0));
+  };
+  for (const auto& [path, version] : disk_versions_) {
+    if (cause > Cause::Reload || is_read(path)) paths.insert(path);
+  }
+  return paths;
+}
+
+void BuildTracker::forget_files(Change change, Cause cause,
+                                const std::set<std::string>& read_paths) {
+  if (change == Change::None) return;
+  std::erase_if(kept_files_, [&](const auto& entry) {
+    const auto& [path, file] = entry;
+    if (change == Change::SupportFile && file.role != FileRole::Support) return false;
+    if (cause > Cause::Reload) return true;
+    const auto version = disk_versions_.find(path);
+    return file.role != FileRole::Code &&
+           (read_paths.contains(path) || version == disk_versions_.end() ||
+            version->second == read_version(root_, path));
+  });
+}
+
+// Such a file is a substitute for the version that the server may have read.
+void BuildTracker::mark_uncertain_files(ReplicaSpec& spec) {
+  const std::optional<std::int64_t> start_time_ns = std::exchange(unobserved_start_time_ns_, {});
+  for (const auto& [path, file] : spec.files) {
+    if (file.role != FileRole::Configuration) continue;
+    if (start_time_ns && !is_within_any_directory(path, spec.settings.files) &&
+        read_version(root_, path).change_time_ns > *start_time_ns + kStartScriptTime.count())
+      uncertain_paths_.insert(path);
+    if (uncertain_paths_.contains(path)) spec.substituted_paths.insert(path);
+  }
+}
+
+BuildTracker::Change BuildTracker::find_change(const Launch& launch,
+                                               const std::set<std::string>& read_paths) const {
   const auto get_options = [](const Launch& value) {
     return std::span(value.command.arguments).subspan(1);
   };
@@ -81,16 +152,14 @@ BuildTracker::Change BuildTracker::find_change(const Launch& launch, Cause cause
     return Change::Build;
   }
   Change change = Change::None;
-  if (cause == Cause::Scan) return change;
-  for (const auto& [path, version] : disk_versions_) {
+  for (const std::string& path : read_paths) {
     const FileMetadata current_version = read_version(root_, path);
-    if (current_version == version) continue;
+    if (current_version == disk_versions_.at(path)) continue;
     const auto file = kept_files_.find(path);
     const FileRole role = file != kept_files_.end() ? file->second.role : FileRole::Configuration;
     const bool may_be_client_data = current_version.change_time_ns >= installation_time_ns_ &&
                                     build_ && may_hold_data(build_->spec, path);
-    // A reload loads no code again.
-    if (may_be_client_data || (cause == Cause::Reload && role == FileRole::Code)) continue;
+    if (may_be_client_data) continue;
     change = std::max(change, role == FileRole::Support ? Change::SupportFile : Change::Build);
   }
   return change;
@@ -183,7 +252,15 @@ void BuildTracker::follow_server(const ServerSnapshot& server, Cause cause) {
     data_inodes_.clear();
   };
   if (cause == Cause::Start) accept_files_of_start();
-  const Change change = find_change(server.launch, cause);
+  if (cause > Cause::Reload) unobserved_start_time_ns_.reset();
+  if (!launch_ && server.start_time < creation_time_)
+    unobserved_start_time_ns_ = installation_time_ns_;
+  update_reads(server.process_id);
+  const std::set<std::string> read_paths = list_read_paths(cause);
+  const Change change = find_change(server.launch, read_paths);
+  const bool has_certain_file = std::erase_if(uncertain_paths_, [&](const std::string& path) {
+                                  return cause > Cause::Reload || read_paths.contains(path);
+                                }) > 0;
   if (cause == Cause::RestartAfterCrash && change == Change::Build) accept_files_of_start();
   if (change == Change::Build) deployment_time_ns_ = installation_time_ns_;
   // A start may load plug-ins that are new since the last one.
@@ -196,17 +273,13 @@ void BuildTracker::follow_server(const ServerSnapshot& server, Cause cause) {
       });
   if (has_new_code) build_.reset();
   const bool is_outdated =
-      have_ports_changed(server) || change != Change::None || has_new_settings_;
+      have_ports_changed(server) || change != Change::None || has_new_settings_ || has_certain_file;
   // A recording runs to its end, so that a service that keeps crashing gets a build too.
   if (recording_ && !is_outdated) {
     deferred_cause_ = std::max(deferred_cause_, cause);
     return;
   }
-  std::erase_if(kept_files_, [&](const auto& entry) {
-    if (change == Change::SupportFile) return entry.second.role == FileRole::Support;
-    return change == Change::Build &&
-           (cause != Cause::Reload || entry.second.role != FileRole::Code);
-  });
+  forget_files(change, cause, read_paths);
   std::map<std::string, ReplicaFile> new_code = open_new_code(server);
   const bool is_retry_due = build_ && !build_->spec.setup_error.empty() &&
                             (cause != Cause::Scan || get_current_time() >= retry_time_);
@@ -264,6 +337,7 @@ void BuildTracker::finish_recording() {
     disk_versions_.try_emplace(
         path, metadata.change_time_ns < recording->start_time_ns ? metadata : FileMetadata());
   }
+  mark_uncertain_files(spec);
   auto build = std::make_shared<Build>();
   const std::vector<PrivateListener> replica_listeners = list_replica_listeners(spec);
   for (BackendRoute route : listeners_) {

@@ -3,7 +3,9 @@
 #include <optional>
 
 #include "observer/linux/launch_history.h"
+#include "observer/linux/read_watch.h"
 #include "observer/linux/spec_recorder.h"
+#include "platform/clock.h"
 #include "supervisor/linux/build_identity.h"
 #include "supervisor/settings.h"
 
@@ -25,8 +27,8 @@ struct ServerSnapshot {
 class BuildTracker {
  public:
   enum class Cause : std::uint8_t {
-    Scan,    // The server has read no file again, so changes on disk do not concern it.
-    Reload,  // It may have read its configuration again.
+    Scan,    // A change on disk concerns the server only if ReadWatch shows that it has read it.
+    Reload,  // After a signal, it may also have read the files that are not watched.
     RestartAfterCrash,
     Start,
   };
@@ -65,7 +67,14 @@ class BuildTracker {
   [[nodiscard]] ReplicaSpec describe_server(const ServerSnapshot& server) const;
   // Returns the installed files that the server has mapped and the build lacks.
   [[nodiscard]] std::map<std::string, ReplicaFile> open_new_code(const ServerSnapshot& server);
-  [[nodiscard]] Change find_change(const Launch& launch, Cause cause) const;
+  void update_reads(int server_id);
+  // Returns the entries of disk_versions_ whose version on disk the server may have read.
+  [[nodiscard]] std::set<std::string> list_read_paths(Cause cause) const;
+  [[nodiscard]] Change find_change(const Launch& launch,
+                                   const std::set<std::string>& read_paths) const;
+  // Makes the next recording read the files of `change` from disk.
+  void forget_files(Change change, Cause cause, const std::set<std::string>& read_paths);
+  void mark_uncertain_files(ReplicaSpec& spec);
   [[nodiscard]] bool have_ports_changed(const ServerSnapshot& server);
   void start_recording(ReplicaSpec spec, const ServerSnapshot& server);
 
@@ -82,6 +91,14 @@ class BuildTracker {
   // Of the files that the next recording keeps, and of their directories in /etc.
   FileVersions disk_versions_;
   std::map<std::string, ReplicaFile> kept_files_;
+  ReadWatch reads_;
+  bool has_pending_reads_ = false;  // A recording has kept follow_server from using them.
+  // Unix time, until the first recording of a server that is older than this object has ended.
+  std::optional<std::int64_t> unobserved_start_time_ns_;
+  // Configuration that has changed between that start and the recording, and has not been read
+  // since.
+  std::set<std::string> uncertain_paths_;
+  TimePoint creation_time_ = get_current_time();
   // The device and inode numbers of the mapped files that were not installed.
   std::set<std::pair<std::uint64_t, std::uint64_t>> data_inodes_;
   Cause deferred_cause_ = Cause::Scan;  // The strongest since recording_ started.
