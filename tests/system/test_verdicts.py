@@ -187,7 +187,8 @@ def test_apache_replica_without_its_password_file_is_unverifiable(public_directo
         with (root / "apache.conf").open("a") as file:
             file.write(configuration)
         files = [str(password_path)] if member is origin else []
-        member.add_service(listen=member.listen, replica={"files": files}, **settings)
+        replica = {"files": files, "publish_credentials": "when-needed"}
+        member.add_service(listen=member.listen, replica=replica, **settings)
     cluster.start()
     wait_for_service(origin, lambda status: status["can_verify"])
     options = ["-u", "depot:parcel-pass-1", "--data-binary", "@-"]
