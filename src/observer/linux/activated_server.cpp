@@ -4,12 +4,12 @@
 #include "observer/linux/listener_selection.h"
 #include "observer/linux/unit_command.h"
 #include "sandbox/linux/spec/replica_spec.h"
+#include "sandbox/linux/spec/start_probe.h"
 
 namespace tocsin {
 namespace {
 
 constexpr int kSystemdProcessId = 1;
-constexpr const char* kActivatorPath = "/usr/bin/systemd-socket-activate";
 
 }  // namespace
 
@@ -27,7 +27,7 @@ Result<ServerSnapshot> describe_activated_server(const std::string& unit_name,
                         .identity = unit.identity,
                         .listed_files = {unit.command.program}};
   auto& [program, arguments, environment] = server.launch.command;
-  if (is_template_unit(unit_name)) arguments.emplace_back("--accept");
+  if (is_template_unit(unit_name)) arguments.emplace_back(kAcceptOption);
   if (listeners.front().protocol == Protocol::Udp) arguments.emplace_back("--datagram");
   if (unit.uses_standard_input) arguments.emplace_back("--inetd");
   for (const auto& [protocol, endpoint, task_id] : listeners) {
@@ -41,6 +41,7 @@ Result<ServerSnapshot> describe_activated_server(const std::string& unit_name,
     set_variable(environment, variable);
     arguments.push_back("--setenv=" + variable.substr(0, variable.find('=')));
   }
+  arguments.emplace_back("--setenv=LD_PRELOAD");  // Runtime hooks may set it in replicas.
   // It would look for the program in PATH by its first argument.
   arguments.insert(arguments.end(), {"--", unit.command.program});
   arguments.insert(arguments.end(), unit.command.arguments.begin() + 1,

@@ -40,6 +40,11 @@ bool is_seeded(const ReplicaSpec& spec, const Path& path) {
          });
 }
 
+// Python compiles the source again if it can neither read nor write these.
+bool is_bytecode_cache(const Path& path) {
+  return path.filename() == "__pycache__" || path.parent_path().filename() == "__pycache__";
+}
+
 // A service that can read the queue expects the error of a send that does not block.
 bool is_blocked_by_queue(int task_id, const Registers& registers) {
   const FileDescriptor queue = duplicate_task_descriptor(
@@ -118,7 +123,7 @@ std::optional<ReplicaGap> GapObserver::observe_syscall(int task_id, const Regist
   if (subject_ == Subject::Start)
     return error_number == ENOENT ? observe_start_lookup(task_id, registers) : std::nullopt;
   const std::optional<Path> path = read_consulted_path(task_id, registers);
-  if (!path || is_kernel_path(*path) || is_optional_server(*path) ||
+  if (!path || is_kernel_path(*path) || is_optional_server(*path) || is_bytecode_cache(*path) ||
       (subject_ == Subject::Proof &&
        (is_within_any_directory(path->native(), kLibraryPaths) || is_seeded(spec_, *path))))
     return std::nullopt;

@@ -13,6 +13,7 @@
 #include "sandbox/linux/confinement/replica_root.h"
 #include "sandbox/linux/confinement/sandbox.h"
 #include "sandbox/linux/confinement/syscall_policy.h"
+#include "sandbox/linux/replay/replay.h"
 #include "sandbox/linux/spec/host_paths.h"
 #include "sandbox/linux/spec/start_gaps.h"
 
@@ -31,6 +32,33 @@ Result<FileDescriptor> open_extracted_library(const ReplicaSpec& spec, int task_
     return make_error("path={} is installed", path);
   }
   return open_regular_file(fmt::format("/proc/{}/{}", task_id, link_name));
+}
+
+bool has_instance_per_client(const ReplicaSpec& spec) {
+  return spec.program == kActivatorPath && spec.arguments.size() > 1 &&
+         spec.arguments[1] == kAcceptOption;
+}
+
+// Only a connection makes the activator start the service's program. This one sends nothing.
+Result<> start_instance(Sandbox& sandbox) {
+  struct Observer final : StopHandler {
+    explicit Observer(const SandboxContext& context) : context(context) {}
+    StopAction handle_event(const TaskEvent& event) override {
+      if (event.kind == TaskEventKind::Syscall) context.on_startup_syscall(event.task_id);
+      return StopAction::Default;
+    }
+    const SandboxContext& context;
+  } observer(sandbox.get_context());
+  pollfd no_descriptor{-1, 0, 0};
+  while (sandbox.get_state() != Sandbox::State::Warm) {
+    sandbox.get_context().wait_for_activity(no_descriptor, sandbox.get_advance_timeout());
+    TOCSIN_RETURN_IF_ERROR(sandbox.advance_state());
+  }
+  sandbox.mark_in_use();
+  const Duration timeout = sandbox.get_context().spec.settings.limits.replay_timeout;
+  TOCSIN_RETURN_IF_ERROR(run_replay(
+      sandbox, {}, {.half_close = false, .cpu_limit = timeout, .stop_handler = &observer}));
+  return {};
 }
 
 }  // namespace
@@ -67,6 +95,7 @@ Result<ProbedStart> probe_replica_start(const ReplicaSpec& spec, Duration stall_
     start.is_ready = sandbox->get_state() != Sandbox::State::Starting;
     start.has_announced_readiness =
         has_announced_readiness(sandbox->get_tasks().get_init_process_id());
+    if (start.is_ready && has_instance_per_client(spec)) std::ignore = start_instance(*sandbox);
     if (start.is_ready) return start;
     context.wait_for_activity(no_descriptor,
                               std::min(sandbox->get_advance_timeout(), stall_timeout));

@@ -9,6 +9,11 @@
 
 namespace tocsin {
 
+// Stands in for systemd. With kAcceptOption as its first argument, it runs the service's program
+// for each client, and the start of one such instance counts as a part of its own.
+inline constexpr const char* kActivatorPath = "/usr/bin/systemd-socket-activate";
+inline constexpr const char* kAcceptOption = "--accept";
+
 struct ProbedStart {
   std::vector<PathAccess> accesses;                 // Distinct, in the order of the calls.
   std::vector<FileDescriptor> extracted_libraries;  // Those that it wrote and then mapped as code.
