@@ -20,13 +20,18 @@ Result<> handle_reload_request(Agent& agent, const Json& request, const ReplySen
 Result<> handle_config_check_request(Agent& agent, const Json& request,
                                      const ReplySender& send_reply) {
   const Path& path = agent.get_config().requested_path;
-  Json reply = Json::object();
-  if (std::error_code error; equivalent(path, request.at("path").get<std::string>(), error)) {
-    const auto result =
-        load_config(path).and_then([](Config config) { return check_config_files(config); });
-    if (!result) reply["mistake"] = result.error().message;
+  const auto report_result = [send_reply](const Result<>& result) {
+    send_reply(result ? Json::object() : Json{{"mistake", result.error().message}});
+  };
+  if (std::error_code error; !equivalent(path, request.at("path").get<std::string>(), error)) {
+    report_result({});
+    return {};
   }
-  send_reply(reply);
+  const Result<> result = load_config(path).and_then([&](Config config) {
+    return check_config_files(config).map(
+        [&](const HostIdentity&) { agent.check_attachments(config, report_result); });
+  });
+  if (!result) report_result(result);
   return {};
 }
 
