@@ -37,7 +37,7 @@ while True:
   // A directory is watched from the scan after the first recording, which precedes the report.
   RunningService attach_and_replace_files() {
     write_setting("first");
-    const RunningService service = attach_after_start({write_script("old")}, "a");
+    RunningService service = attach_after_start({write_script("old")}, "a");
     write_script("new");
     write_setting("second");
     return service;
