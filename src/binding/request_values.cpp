@@ -95,6 +95,11 @@ bool has_credential_label(ByteView message, ByteRange previous, ByteRange value)
   return labelled && labelled->overlaps(value);
 }
 
+bool is_name_label(ByteView word) {
+  constexpr auto kLabels = std::to_array<ByteView>({"database", "dbname", "user", "username"});
+  return word.size() <= kMaxLabelBytes && std::ranges::count(kLabels, to_lower_case(word)) > 0;
+}
+
 // Whether `value` is a word in lines of text, whose character set may be any superset of ASCII.
 bool is_in_text_lines(ByteView message, ByteRange value) {
   constexpr std::size_t kMaxExaminedBytes = 256;
@@ -132,7 +137,9 @@ void add_message_values(const ReplayScript& script, std::size_t message_index,
       const ByteView line_start = message.substr(line_begin, kMaxHeaderNameBytes);
       values.push_back({{message_index, range},
                         is_labelled,
-                        !is_labelled && is_keyword(message, range, line_start)});
+                        !is_labelled && is_keyword(message, range, line_start),
+                        is_name_label(previous.slice(message)),
+                        is_in_text_lines(message, range)});
     }
     previous = range;
     offset = range.end;
@@ -160,8 +167,7 @@ bool resembles_credential(const Session& messages, const RequestValue& value) {
   const std::size_t context_begin = range.begin - std::min(range.begin, kContextBytes);
   const ByteView context = message.substr(context_begin, range.end + kContextBytes - context_begin);
   const std::size_t delimited_begin = range.begin - std::min<std::size_t>(range.begin, 1);
-  const bool is_line_word = is_in_text_lines(message, range);
-  const bool has_other_letters = is_line_word || count_binary_bytes(text) == 0;
+  const bool has_other_letters = value.is_in_text || count_binary_bytes(text) == 0;
   const auto is_letter = [&](char byte) {
     return is_word_byte(byte) || (has_other_letters && is_high_byte(byte));
   };
@@ -179,7 +185,7 @@ bool resembles_credential(const Session& messages, const RequestValue& value) {
   }
   return !value.is_keyword && 3 * filler_count < 2 * std::ssize(text) &&
          parse_decimal(text).value_or(UINT64_MAX) > count_session_bytes(messages) &&
-         (is_line_word || is_mostly_text(context)) &&
+         (value.is_in_text || is_mostly_text(context)) &&
          (!is_binary || std::ranges::count_if(text, is_text) >= kMinBinaryCredentialBytes);
 }
 

@@ -12,6 +12,8 @@ struct RequestValue {
   bool has_credential_label = false;
   // A command, the name of a field, an HTTP path or a standard header's value.
   bool is_keyword = false;
+  bool is_name = false;     // It follows a word such as "user" or "database".
+  bool is_in_text = false;  // No control byte precedes it closely, as one does in a binary message.
 };
 
 // Returns the runs of text between delimiters and bindings, except filler.

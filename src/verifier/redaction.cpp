@@ -85,20 +85,23 @@ class Redactor {
     std::optional<bool> has_digest;
     // After kMaxValueCount searches of the code, each further value counts as a secret.
     std::size_t search_count = 0;
+    const auto may_be_hashed = [&](const RequestValue& value, ByteView text,
+                                   const MessageRange& position) {
+      if (!has_digest) has_digest = binding::has_digest(backend_.list_configuration_texts());
+      // Without a hash, a replica can accept only a password that its code holds.
+      if (value.has_credential_label)
+        return *has_digest || search_count > kMaxValueCount || !backend_.is_program_constant(text);
+      // Most words that the exploit's own message needs are a part of the exploit.
+      return position.message_index + 1 < script.messages.size() ||
+             (value.is_in_text && (*has_digest || !backend_.get_settings().seed_data.empty()));
+    };
     const auto add_value = [&](const Session& messages, const RequestValue& value,
                                const MessageRange& position) {
       if (!binding::resembles_credential(messages, value)) return;
       const ByteView text = value.position.slice(messages);
       const bool is_searched = ++search_count <= kMaxValueCount;
       if (!value.has_credential_label && is_searched && is_explained(text, effects)) return;
-      if (!has_digest) has_digest = binding::has_digest(backend_.list_configuration_texts());
-      // Without a hash, a replica can accept only a password that its code holds.
-      const bool may_be_hashed =
-          *has_digest ||
-          (value.has_credential_label ? !is_searched || !backend_.is_program_constant(text)
-                                      : position.message_index + 1 < script.messages.size() ||
-                                            !backend_.get_settings().seed_data.empty());
-      credentials.push_back({position, may_be_hashed});
+      credentials.push_back({position, !value.is_name && may_be_hashed(value, text, position)});
     };
     for (const RequestValue& value : list_values(script))
       add_value(script.messages, value, value.position);
@@ -166,6 +169,9 @@ class Redactor {
 
   // Whether an unlabelled value is a word of the build, or names a file or an effect's subject.
   [[nodiscard]] bool is_explained(ByteView text, std::span<const Effect> effects) const {
+    // In a binary message, the last byte of a length can precede it.
+    if (binding::count_binary_bytes(text) == 1 && binding::count_binary_bytes(text.substr(1)) == 0)
+      text.remove_prefix(1);
     const ByteView word = trim_punctuation(text);
     const ByteView name = word.substr(word.rfind('/') + 1);
     return std::ranges::any_of(

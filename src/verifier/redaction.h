@@ -9,8 +9,7 @@
 // - a value of the configuration, which becomes a placeholder (binding/placeholders.h);
 // - unexplained, and so possibly a password that replicas hold only as a hash. By default it
 //   becomes a placeholder that no host can fill. It stays, and is reported, with another
-//   CredentialDisclosure, or if it has no label, is in the exploit's own message, and the replica
-//   has neither a hash nor seed data.
+//   CredentialDisclosure, or if it is unlikely to be one (docs/alerts.md).
 namespace tocsin {
 
 struct RedactedAlert {
