@@ -7,6 +7,8 @@
 
 #include <csignal>
 #include <cstdlib>
+#include <map>
+#include <numeric>
 
 #include "platform/linux/network/service_socket.h"
 #include "platform/linux/process/procfs.h"
@@ -24,6 +26,41 @@ int read_option(int socket, int name) {
   socklen_t length = sizeof(value);
   getsockopt(socket, SOL_SOCKET, name, &value, &length);
   return value;
+}
+
+// Omits the descriptors that do not listen.
+std::vector<ActivatedSocket> describe_listeners(int task_id, int process_id,
+                                                const std::vector<int>& descriptors) {
+  std::vector<ActivatedSocket> sockets;
+  for (const int descriptor : descriptors) {
+    const FileDescriptor socket = duplicate_task_descriptor(task_id, process_id, descriptor);
+    const int type = read_option(socket.get(), SO_TYPE);
+    if (type != SOCK_DGRAM && read_option(socket.get(), SO_ACCEPTCONN) == 0) continue;
+    sockets.push_back({type, read_socket_name(socket.get()),
+                       is_ipv6_socket(socket.get()) && is_ipv6_only_socket(socket.get())});
+  }
+  return sockets;
+}
+
+// A server may move its sockets to other descriptors, as Gunicorn does, and the manager keeps them
+// too. Returns one descriptor for each, in the order of their creation.
+std::vector<int> list_managed_descriptors(int task_id) {
+  constexpr int kManagerId = 1;
+  const auto list_sockets = [](int owner_id) {
+    std::map<std::uint64_t, int> descriptors_by_inode;
+    for (const int descriptor : list_task_descriptors(owner_id)) {
+      const std::string link = read_task_link(owner_id, fmt::format("fd/{}", descriptor));
+      if (constexpr std::string_view kPrefix = "socket:["; link.starts_with(kPrefix))
+        descriptors_by_inode.emplace(std::strtoull(&link[kPrefix.size()], nullptr, 10), descriptor);
+    }
+    return descriptors_by_inode;
+  };
+  const std::map<std::uint64_t, int> managed = list_sockets(kManagerId);
+  std::vector<int> descriptors;
+  for (const auto& [inode, descriptor] : list_sockets(task_id)) {
+    if (managed.contains(inode)) descriptors.push_back(descriptor);
+  }
+  return descriptors;
 }
 
 Result<> open_socket(const ActivatedSocket& description, int descriptor) {
@@ -68,18 +105,13 @@ std::vector<ActivatedSocket> read_activated_sockets(int task_id, int process_id,
     if (variable.starts_with("LISTEN_FDNAMES=") && variable.find("stored") != std::string::npos)
       return {};
   }
-  std::vector<ActivatedSocket> sockets;
-  for (int index = 0; index < count; ++index) {
-    const FileDescriptor socket =
-        duplicate_task_descriptor(task_id, process_id, kFirstDescriptor + index);
-    const int type = read_option(socket.get(), SO_TYPE);
-    if (index == kMaxSocketCount ||
-        (type != SOCK_DGRAM && read_option(socket.get(), SO_ACCEPTCONN) == 0))
-      return {};
-    sockets.push_back({type, read_socket_name(socket.get()),
-                       is_ipv6_socket(socket.get()) && is_ipv6_only_socket(socket.get())});
-  }
-  return sockets;
+  if (count <= 0 || count > kMaxSocketCount) return {};
+  std::vector<int> descriptors(count);
+  std::iota(descriptors.begin(), descriptors.end(), kFirstDescriptor);
+  std::vector<ActivatedSocket> sockets = describe_listeners(task_id, process_id, descriptors);
+  if (std::ssize(sockets) != count)
+    sockets = describe_listeners(task_id, process_id, list_managed_descriptors(task_id));
+  return std::ssize(sockets) == count ? sockets : std::vector<ActivatedSocket>();
 }
 
 Result<int> spawn_activated_program(ProgramInvocation invocation,
