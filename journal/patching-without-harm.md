@@ -41,4 +41,6 @@ Continuing a wrapper that has stopped itself races with its own `kill`, and it t
 ## Wrong guesses
 
 - The first test for a call that a signal had ended read `TIF_SIGPENDING` as bit 2 of the thread's flags. On Linux 7.3 that changed nothing: 55 of 706 replies were still short,
-  and the new test failed 6 of 10 runs. Without that condition it passed 10 of 10. The bit has probably moved. The program now tests the call's own result and `O_NONBLOCK`.
+  and the new test failed 6 of 10 runs. Without that condition it passed 10 of 10. The flag is bit 1 there; that Linux 6.18 moved it is from memory.
+- The second test looked only at the call's result and `O_NONBLOCK`. A tester showed that it also resumed transfers which a socket's timeout had ended (2.04 s instead of 1.02 s), and
+  made a `sendfile` that ends at the end of its file 15 to 50 times slower. A transfer now needs both tests, with the bit that the kernel's version selects.

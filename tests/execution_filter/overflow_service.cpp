@@ -12,6 +12,7 @@
 #include <sys/epoll.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <sys/wait.h>
@@ -258,6 +259,20 @@ EXPORTED long send_input(Request /*request*/) { return send(blocking_pair[1], "e
 EXPORTED long wait_in_poll(Request request) {
   pollfd entry{blocking_pair[0], POLLIN, 0};
   return poll(&entry, 1, atoi(request.text)) < 0 ? -errno : entry.revents;
+}
+
+// Returns the voluntary context switches of a thread in 100 receives that end short by themselves.
+EXPORTED long count_short_receive_switches(Request /*request*/) {
+  rusage before{};
+  rusage after{};
+  char buffer[8];
+  getrusage(RUSAGE_THREAD, &before);
+  for (int count = 0; count < 100; ++count) {
+    const int input = open_input({"a", 1});
+    if (recv(input, buffer, sizeof(buffer), MSG_WAITALL) != 1 || close(input) != 0) return -1;
+  }
+  getrusage(RUSAGE_THREAD, &after);
+  return after.ru_nvcsw - before.ru_nvcsw;
 }
 
 // Their SIGCHLD has its default action.

@@ -88,6 +88,30 @@ def test_filter_follows_restarts_updates_and_the_observer(package_path, tmp_path
         assert wait_for_redis(host) == process_id
 
 
+def test_detachment_removes_the_checks_of_a_dead_observer(package_path, tmp_path):
+    with create_systemd_host(package_path, tmp_path) as host:
+        start_redis(host)
+        host.start_unit("tocsin")
+        host.run("service", "adopt", UNIT, "--apply", "--mode", "enforce")
+        host.wait_for_status(lambda status: status["services"][0]["can_verify"])
+        with host.enter_network():
+            commands.exchange_messages(PORT, [commands.TRIGGER])
+        wait_for_coverage(host)
+        process_id = wait_for_redis(host)
+        script = f"""awk '$2 ~ /x/ && $6 == "{MODULE}" {{sub("-", " "); print $1, $2}}' maps |
+        (read start end; dd if=mem bs=4K skip=$((0x$start / 4096)) count=1 status=none | cksum)"""
+
+        def hash_module_code():
+            return host.run_shell(f"cd /proc/{process_id}; {script}").stdout
+
+        patched_hash = hash_module_code()
+        host.run_shell("systemctl stop tocsin")
+        kill_observer(host, process_id)
+        host.run("service", "adopt", UNIT, "--undo")
+        assert wait_for_redis(host) == process_id
+        assert hash_module_code() != patched_hash and not is_traced(host, process_id)
+
+
 # As the unit's own ExecStartPre=, it is a client that no gate holds.
 QUEUEING_SCRIPT = """test -e /run/queue || exit 0
 exec 3<>/dev/tcp/127.0.0.1/7000; rm /run/queue; printf '%0104d\\n' 0 >&3"""

@@ -49,6 +49,9 @@ struct mm_struct {
 typedef struct {
   unsigned long sig[1];
 } sigset_t;
+struct thread_info {
+  unsigned long flags;
+};
 struct sigpending {
   sigset_t signal;
 };
@@ -58,6 +61,7 @@ struct signal_struct___threads {
 struct task_struct {
   struct signal_struct___threads* signal;
   struct sigpending pending;
+  struct thread_info thread_info;
   __u64 start_boottime;
   struct mm_struct* mm;
   struct task_struct* group_leader;

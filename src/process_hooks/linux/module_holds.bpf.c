@@ -31,6 +31,14 @@ static __always_inline bool is_handler_change(const struct pt_regs* registers) {
   return signal_number == SIGILL || signal_number == SIGTRAP || signal_number == SIGSEGV;
 }
 
+extern __u32 LINUX_KERNEL_VERSION __kconfig;
+
+// TIF_SIGPENDING stays set after another thread has taken the signal. Linux 6.18 has moved it from
+// bit 2 to bit 1, and TIF_NOTIFY_SIGNAL to bit 2.
+static __always_inline bool was_woken_for_signal(const struct task_struct* task) {
+  return task->thread_info.flags & (LINUX_KERNEL_VERSION < KERNEL_VERSION(6, 18, 0) ? 4 : 6);
+}
+
 // Whether an array of struct iovec has more than byte_count bytes. It is global, so that the
 // verifier examines its loop only once.
 __noinline int has_more_bytes(__u64 address, __u64 entry_count, __u64 byte_count) {
@@ -72,9 +80,10 @@ static __always_inline bool may_have_ended_early(const struct task_struct* task,
                                                  const struct pt_regs* registers, long result) {
   // rt_sigreturn has no number here, and a driver can return EINTR without a signal.
   const long number = registers->orig_rax;
-  const bool is_early = result > 0 ? is_partial_transfer(task, registers, result)
-                                   : (result == -EINTR || result == -ERESTART_RESTARTBLOCK) &&
-                                         number >= 0 && number != SYS_ioctl;
+  const bool is_early =
+      result > 0 ? was_woken_for_signal(task) && is_partial_transfer(task, registers, result)
+                 : (result == -EINTR || result == -ERESTART_RESTARTBLOCK) && number >= 0 &&
+                       number != SYS_ioctl;
   return is_early && task->signal->nr_threads > 1 &&
          !(task->pending.signal.sig[0] & ~task->blocked.sig[0]);
 }

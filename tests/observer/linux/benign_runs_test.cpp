@@ -152,6 +152,13 @@ TEST_F(BenignRunsTest, ignored_signals_end_no_blocking_call_of_another_thread) {
   });
 }
 
+// The tracer would resume it, so one that a socket's timeout has ended would wait again.
+TEST_F(BenignRunsTest, a_transfer_that_no_signal_has_ended_causes_no_stop) {
+  ASSERT_THAT(set_checks(program_checks_), IsEmpty());
+  EXPECT_THAT(run_command("count_short_receive_switches"),
+              testing::Optional(testing::AllOf(testing::Ge(0), testing::Lt(100))));
+}
+
 TEST_F(BenignRunsTest, a_program_that_is_overwritten_in_place_is_planned_again) {
   ASSERT_THAT(set_checks(program_checks_), IsEmpty());
   const Bytes original = require_value(read_file(program_));
