@@ -23,7 +23,8 @@ pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="the units run as seve
 
 
 def list_tracers(host, unit):
-    script = f"""for pid in $(cat /sys/fs/cgroup$(systemctl show -P ControlGroup {unit})/cgroup.procs)
+    script = f"""cd /sys/fs/cgroup$(systemctl show -P ControlGroup {unit})
+    for pid in $(cat cgroup.procs)
     do awk '/TracerPid/ && $2 {{print $2}}' /proc/$pid/status || :; done"""
     return set(host.run_shell(script).stdout.split())
 
