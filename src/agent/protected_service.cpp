@@ -197,12 +197,15 @@ void ProtectedService::open_pending_backend() {
   stop_reason_.clear();
   is_partially_stopped_ = false;
   checked_start_time_ = service.start_time;
+  has_early_crash_ = false;
   send_checked_start();
   context_.guard.set_backend(config_.name, service.backend, service.build_flag, service.routes);
   catalog_.get_live_enforcement().set_backend_open(true);
   context_.events.write_event("service_started", {{"service", config_.name},
                                                   {"build_id", service.build_id.to_hex()},
                                                   {"pid", service.process_id}});
+  // The guard needs the ports to find their sessions.
+  for (const auto& handler : std::exchange(early_events_, {})) handler();
 }
 
 // A recording starts the service several times. Without alerts no filter depends on its result.
@@ -225,10 +228,10 @@ std::optional<BuildId> ProtectedService::get_announced_build() const {
 
 void ProtectedService::send_checked_start() {
   if (config_.guard.data_path != DataPath::Kernel) return;
-  const bool has_alerts = catalog_.has_alerts();
+  const bool needs_check = catalog_.has_alerts() || has_early_crash_;
   context_.guard.set_checked_start(config_.name,
-                                   has_alerts ? checked_start_time_ : TimePoint::max(),
-                                   is_announced_ && !last_start_ && !has_alerts);
+                                   needs_check ? checked_start_time_ : TimePoint::max(),
+                                   is_announced_ && !last_start_ && !needs_check);
 }
 
 void ProtectedService::record_alert() {

@@ -145,6 +145,8 @@ class ProtectedService {
   void serve_build(const RunningService& service);
   void open_pending_backend();
   void serve_unrecorded_build();
+  // Keeps the handler of a live event if the service runs, and has no detector yet.
+  bool defer_early_event(std::function<void()> handler);
   void release_build_files();
   void withdraw_build() { on_build_changed_(false); }
   void send_checked_start();
@@ -212,8 +214,10 @@ class ProtectedService {
   Timer repair_timer_;               // Set while the pool has failed.
   std::string test_result_ = "untested";
   TimePoint gate_override_;
-  TimePoint checked_start_time_;          // RunningService::start_time of the latest served start.
-  bool is_announced_ = false;             // Without a pool, only until the next alert.
+  TimePoint checked_start_time_;  // RunningService::start_time of the latest served start.
+  bool is_announced_ = false;     // Without a pool, only until the next alert.
+  std::deque<std::function<void()>> early_events_;
+  bool has_early_crash_ = false;
   WorkerPoolStatus earlier_pool_status_;  // For its counters.
   DetectorCounters earlier_detector_counters_;
   DetectorCounters repeated_detector_counters_;  // What detector_ took over from its predecessor.

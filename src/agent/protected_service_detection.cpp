@@ -100,14 +100,22 @@ DetectorCounters ProtectedService::get_detector_counters() const {
   return counters;
 }
 
+bool ProtectedService::defer_early_event(std::function<void()> handler) {
+  if (pool_ || !(is_announced_ || last_start_)) return false;
+  if (early_events_.size() == kMaxRecentExecCount) early_events_.pop_front();
+  early_events_.push_back(std::move(handler));
+  return true;
+}
+
 void ProtectedService::handle_effect(const Effect& effect) {
+  if (defer_early_event([this, effect] { handle_effect(effect); })) return;
   if (recent_effects_.size() == kMaxRecentExecCount) recent_effects_.pop_front();
   recent_effects_.emplace_back(get_current_time(), effect);
   if (detector_) detector_->report_effect(effect);
 }
 
 void ProtectedService::handle_exec(const ServiceExec& exec) {
-  if (!detector_) return;
+  if (defer_early_event([this, exec] { handle_exec(exec); }) || !detector_) return;
   if (recent_execs_.size() == kMaxRecentExecCount) recent_execs_.pop_front();
   recent_execs_.emplace_back(get_current_time(), exec);
   detector_->report_exec(exec.call.path, exec.call.arguments);
@@ -161,6 +169,11 @@ void ProtectedService::confirm_bug(const BugId& bug_id) {
 }
 
 void ProtectedService::report_crash(std::optional<std::uint64_t> target_address) {
+  // Further input would displace the exploit from the capture before a replica can replay it.
+  if (defer_early_event([this, target_address] { report_crash(target_address); })) {
+    has_early_crash_ = true;
+    return send_checked_start();
+  }
   if (!detector_) return;
   if (unexplained_crashes_.empty()) first_unexplained_crash_time_ = get_current_time();
   if (unexplained_crashes_.size() < kMaxUnexplainedCrashCount)

@@ -59,6 +59,20 @@ def test_input_waits_after_a_reboot_until_the_agent_serves(host, later_settings)
     assert send_request(host, "ping") == "ok"
 
 
+@pytest.mark.parametrize("network, expected_reply", [("127.0.0.0/8", "ok"), ("10.0.0.0/8", "")])
+def test_exempt_networks_need_no_agent_after_a_reboot(host, network, expected_reply):
+    adopt_store(host, "--mode", "enforce")
+    (record_path,) = (host.root / "var/lib/tocsin-loader").glob("*.record")
+    record = record_path.read_bytes()
+    host.run_shell(f"""sed -i '/^unit = /a exempt_networks = ["{network}"]' /etc/tocsin/*.toml""")
+    host.run("config", "reload")
+    wait_until(lambda: len(record_path.read_bytes()) >= len(record) + 32)
+    reboot(host)
+    start_and_wait_for_listener(host)
+    timeout_seconds = 20 if expected_reply else 1.5
+    assert send_request(host, "ping", timeout_seconds) == expected_reply
+
+
 @pytest.mark.parametrize("address", ["7000", "127.0.0.1:7000"])
 def test_activated_socket_queues_no_input_after_a_reboot(host, address):
     host.write_file("/etc/systemd/system/store.socket", f"[Socket]\nListenStream={address}")
@@ -93,6 +107,16 @@ def test_unit_stays_attached_after_a_change_of_its_slice(host, mode, file_name, 
     wait_until(lambda: host.get_service_status().get("pid") == process_id)
     assert wait_until(lambda: send_request(host, "ping")) == "ok"
     wait_until(lambda: host.get_service_status()["guard"]["input_bytes"] > 0)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="only the agent follows a unit to another slice")
+def test_gate_holds_a_unit_whose_later_drop_in_file_overrides_its_slice(host):
+    adopt_store(host, "--mode", "enforce")
+    host.close_gates()
+    host.write_file(f"{DROP_IN_DIRECTORY}/zz-override.conf", "[Service]\nSlice=shop.slice")
+    host.run_shell("systemctl stop store")
+    start_and_wait_for_listener(host)
+    assert send_request(host, "ping", timeout_seconds=5) == ""
 
 
 def test_gate_stays_open_for_a_client_that_saves_during_a_shutdown(host):

@@ -9,7 +9,7 @@ import pytest
 from harness.cluster import TOY_DIRECTORY, wait_until
 from tests.system.daemons import DAEMONS, SECRET
 from tests.system.execution_filters import wait_for_service
-from tests.system.packaged_host import ON_CLIENT, SERVER_ADDRESS
+from tests.system.packaged_host import CLIENT_ADDRESS, ON_CLIENT, SERVER_ADDRESS
 from tests.system.systemd_host import EXAMPLE_DIRECTORY, create_systemd_host
 from tests.system.test_adopt import send_request, start_store
 from toys.redis_module import commands
@@ -216,17 +216,13 @@ def test_transparent_command_moves_to_the_kernel_path(host, package_path):
     command = ["/usr/bin/python3", "-m", "http.server", "{port}"]
     host.add_service(name="web", listen="0.0.0.0:7000", command=command, mode="observe")
     host.append_config('client_address = "transparent"\nworking_directory = "/srv"\n')
-    config = host.config_path.read_text()
-    host.append_config('allow = ["10.0.0.0/8"]\n')
+    host.append_config(f'allow = ["{CLIENT_ADDRESS}/32"]\n')
     host.start_unit("tocsin")
-    result = host.run_shell(host.copy_package(package_path), check=False)
-    assert result.returncode == 1 and "would refuse the file" in result.stderr
-
-    host.config_path.write_text(config)
     host.run_shell(host.copy_package(package_path))
     host.wait_until_serving()
     assert host.get_service_status()["data_path"] == "kernel"
     host.run_shell(f"{ON_CLIENT} curl -sSf {SERVER_ADDRESS}:7000")
+    assert host.run_shell("curl -m 1 127.0.0.1:7000", check=False).returncode == 28
     assert "17400" not in host.run_shell("ip rule").stdout
 
 

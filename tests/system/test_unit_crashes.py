@@ -101,6 +101,17 @@ signal.signal(signal.SIGINT, crash_helper_and_exit)
     assert_stays_stopped(host)
 
 
+@pytest.mark.xfail(raises=TimeoutError, reason="systemd forgets why such a unit has stopped")
+def test_unreferenced_unit_restarts_after_a_crash_with_status_0(host):
+    adopt_store(host, "--mode", "enforce", source=HANDLER_SOURCE.format(status=0) + STORE_SOURCE)
+    # The agent would otherwise race with systemd's garbage collection.
+    process_id = host.get_main_pid("store")
+    host.run_shell(f"systemctl kill --kill-who=main -s STOP tocsin; kill -SEGV {process_id}")
+    host.run_shell("while systemctl list-units --all | grep -q store; do sleep 0.1; done")
+    host.run_shell("systemctl kill --kill-who=main -s CONT tocsin")
+    wait_until(lambda: host.get_main_pid("store"), timeout=3)
+
+
 def test_observe_mode_restarts_nothing(host):
     adopt_enabled_store(host, "observe", CRASHES["no-main-process"][0])
     end_server(host, "SEGV")

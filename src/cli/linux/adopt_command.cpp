@@ -10,6 +10,7 @@
 #include "cli/text_output.h"
 #include "common/stop_reasons.h"
 #include "common/template_unit.h"
+#include "config/applied_policy.h"
 #include "platform/clock.h"
 
 namespace tocsin {
@@ -115,7 +116,7 @@ std::string find_skip_reason(const json& service) {
 
 // Each entry has the key `unit`, and `skipped` if it stays as it is.
 Result<json> list_all_units(const AdoptOptions& options) {
-  TOCSIN_ASSIGN_OR_RETURN(config, load_config(options.config_path));
+  TOCSIN_ASSIGN_OR_RETURN(config, load_config_with_policy(options.config_path));
   json reports = json::array();
   if (options.should_undo) {
     for (const ServiceConfig& service : config.services) {

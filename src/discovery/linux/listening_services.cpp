@@ -90,14 +90,15 @@ Result<> add_activated_sockets(const Path& cgroup_mount, ServiceMap& services) {
   if (!std::filesystem::exists("/run/systemd/system")) return {};  // As in sd_booted(3).
   TOCSIN_ASSIGN_OR_RETURN(systemd, SystemdClient::connect());
   TOCSIN_ASSIGN_OR_RETURN(sockets, systemd.list_active_sockets());
-  for (const auto& [protocol, endpoint, unit] : sockets) {
+  for (const ActivatedSocket& socket : sockets) {
+    const std::string& unit = socket.unit;
     TOCSIN_ASSIGN_OR_RETURN(location, systemd.locate_unit(unit));
     const Path directory = cgroup_mount / location.cgroup;
     // Templates can share a slice.
     ListeningService& service = services[{directory, is_template_unit(unit) ? unit : ""}];
     service.unit = location.name;
     service.cgroup_directory = directory;
-    add_port(service, protocol, endpoint);
+    add_port(service, socket.protocol, socket.endpoint);
   }
   return {};
 }

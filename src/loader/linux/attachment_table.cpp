@@ -153,6 +153,10 @@ Result<FileDescriptor> AttachmentTable::attach_hooks(ServiceId service_id, int n
   const loader_wire::Attachment& record = records_.at(service_id);
   TOCSIN_RETURN_IF_ERROR(load_hooks());
   TOCSIN_RETURN_IF_ERROR(process_hooks_->attach_service(service_id, record.cgroup_directory()));
+  // A template has one socket unit.
+  const loader_wire::ActivatedPort& first_port =
+      record.activated_ports().empty() ? loader_wire::ActivatedPort::default_instance()
+                                       : record.activated_ports(0);
   TOCSIN_ASSIGN_OR_RETURN(
       channel, network_hooks_->attach_service(
                    {.service_id = service_id,
@@ -163,6 +167,8 @@ Result<FileDescriptor> AttachmentTable::attach_hooks(ServiceId service_id, int n
                     .activated_ports = list_activated_ports(record),
                     .on_activation =
                         std::bind_front(activate_unit, record.unit(), record.cgroup_directory()),
+                    .max_connection_count = first_port.max_connection_count(),
+                    .max_connections_per_minute = first_port.max_connections_per_minute(),
                     .privileged_ports = {record.service().privileged_ports().begin(),
                                          record.service().privileged_ports().end()}}));
   if (const Path directory = get_gate_marker_directory();
@@ -309,7 +315,10 @@ Result<> AttachmentTable::detach_service(ServiceId service_id) {
   stop_observer(get_observer_socket_path(service_id));
   if (network_hooks_) network_hooks_->detach_service(service_id);
   tls_hooks::remove_service(directories_.pins, service_id);
-  if (process_hooks_) process_hooks_->detach_service(service_id, record.cgroup_directory());
+  if (process_hooks_) {
+    process_hooks_->detach_service(service_id, record.cgroup_directory());
+    process_hooks_->remove_event_ring(service_id);
+  }
   connection_tokens_.erase(service_id);
   TOCSIN_RETURN_IF_ERROR(removal);
   spdlog::info("detached service={} with cgroup={}", record.service().name(),

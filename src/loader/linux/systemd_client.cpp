@@ -234,6 +234,23 @@ Result<> SystemdClient::append_sockets(const std::string& socket_unit,
   const Message owner(reply, sd_bus_message_unref);
   std::string unit = units.empty() ? socket_unit : units.front();
   if (accepts_clients != 0) unit = get_template_prefix(socket_unit) + "@.service";
+  // A property that cannot be read is no limit.
+  const auto read_limit = [&]<typename Value>(const char* name, char type_code, Value value) {
+    if (accepts_clients != 0) {
+      sd_bus_get_property_trivial(bus_.get(), kDestination, path.c_str(), kSocketInterface, name,
+                                  nullptr, type_code, &value);
+    }
+    return value;
+  };
+  std::uint32_t max_connection_count = read_limit("MaxConnections", 'u', 0U);
+  if (const std::uint32_t source_count = read_limit("MaxConnectionsPerSource", 'u', 0U))
+    max_connection_count = std::min(max_connection_count, source_count);
+  const std::uint64_t interval_us = read_limit("TriggerLimitIntervalUSec", 't', std::uint64_t{0});
+  const std::uint64_t burst_count = read_limit("TriggerLimitBurst", 'u', 0U);
+  const auto max_connections_per_minute = static_cast<std::uint32_t>(
+      interval_us == 0 || burst_count == 0
+          ? 0
+          : std::clamp<std::uint64_t>(burst_count * 60'000'000 / interval_us, 1, UINT32_MAX));
   sd_bus_message_enter_container(reply, 'a', "(ss)");
   const char* type = nullptr;
   for (const char* address = nullptr; sd_bus_message_read(reply, "(ss)", &type, &address) > 0;) {
@@ -241,8 +258,10 @@ Result<> SystemdClient::append_sockets(const std::string& socket_unit,
     const std::string_view text = address;
     const Result<Endpoint> endpoint = parse_endpoint(text.substr(0, text.find('%')));
     const bool is_stream = type == std::string_view("Stream");
-    if (endpoint && (is_stream || type == std::string_view("Datagram")))
-      sockets.push_back({is_stream ? Protocol::Tcp : Protocol::Udp, *endpoint, unit});
+    if (endpoint && (is_stream || type == std::string_view("Datagram"))) {
+      sockets.push_back({is_stream ? Protocol::Tcp : Protocol::Udp, *endpoint, unit,
+                         max_connection_count, max_connections_per_minute});
+    }
   }
   return {};
 }

@@ -35,6 +35,9 @@ struct ActivatedSocket {
   Endpoint endpoint;
   // What a client starts. For Accept=yes, which starts a unit for each client, their template.
   std::string unit;
+  // With Accept=yes, as in NetworkAttachment.
+  std::uint32_t max_connection_count = 0;
+  std::uint32_t max_connections_per_minute = 0;
 };
 
 // A connection to systemd over its private socket, which needs root but no D-Bus daemon. Every

@@ -30,6 +30,8 @@ Result<> locate_attachment(const std::string& unit_name, loader_wire::Attachment
     port.set_is_udp(socket.protocol == Protocol::Udp);
     port.set_address(socket.endpoint.address);
     port.set_port(socket.endpoint.port);
+    port.set_max_connection_count(socket.max_connection_count);
+    port.set_max_connections_per_minute(socket.max_connections_per_minute);
   }
   return {};
 }

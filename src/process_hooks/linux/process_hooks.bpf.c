@@ -29,12 +29,18 @@ struct signal_struct {
   atomic_t live;  // The threads that have not begun to exit.
 };
 struct css_set;
+struct list_head {
+  struct list_head* next;
+};
 struct task_struct___lineage {
   struct signal_struct* signal;
   struct css_set* cgroups;
   struct task_struct___lineage* real_parent;
   struct task_struct___lineage* group_leader;
+  struct list_head children;
   __u64 start_time;
+  // The first grows with each execve, and the second is the forking task's value of it.
+  __u64 self_exec_id, parent_exec_id;
 };
 #pragma clang attribute pop
 
@@ -196,6 +202,15 @@ static __always_inline void report_handled_crash(__u32 service_id, struct task_s
   }
 }
 
+static __always_inline bool has_children(const struct task_struct___lineage* task) {
+  return BPF_CORE_READ(task, children.next) != &task->children;
+}
+
+static __always_inline void set_start_time(__u32 service_id) {
+  __u64* const start_time_ns = bpf_map_lookup_elem(&service_starts, &service_id);
+  if (start_time_ns) *start_time_ns = bpf_ktime_get_boot_ns();
+}
+
 SEC("tp_btf/sched_process_exit")
 int BPF_PROG(observe_exit, struct task_struct* task) {
   const __u32 service_id = find_current_service();
@@ -213,12 +228,15 @@ int BPF_PROG(observe_exit, struct task_struct* task) {
   if (server && ((struct task_struct___lineage*)task)->signal->live.counter == 0) {
     server->birth_time_ns = task->group_leader->start_time;
     server->end_time_ns = bpf_ktime_get_ns();
+    // No worker is left to read input, and a socket that systemd holds would keep it for the next
+    // run.
+    if (!has_children((void*)bpf_get_current_task())) set_start_time(service_id);
   }
   return 0;
 }
 
-// Whether the task's first ancestor in its cgroup began while the server ran. It is then a worker
-// that finishes its sessions, and neither the service's manager nor a start script.
+// Whether the task's first ancestor in its cgroup is an orphan that began while the server ran. It
+// is then a worker that finishes its sessions, and neither a start script nor a reload command.
 static __always_inline bool descends_from_server(const struct task_struct___lineage* task,
                                                  const struct ServerRecord* server) {
   const struct css_set* const cgroups = BPF_CORE_READ(task, cgroups);
@@ -228,17 +246,18 @@ static __always_inline bool descends_from_server(const struct task_struct___line
     task = parent;
   }
   const __u64 birth_time_ns = BPF_CORE_READ(task, group_leader, start_time);
-  return birth_time_ns > server->birth_time_ns && birth_time_ns < server->end_time_ns;
+  const bool is_orphan = BPF_CORE_READ(task, group_leader, parent_exec_id) !=
+                         BPF_CORE_READ(task, real_parent, self_exec_id);
+  return is_orphan && birth_time_ns > server->birth_time_ns && birth_time_ns < server->end_time_ns;
 }
 
 // The observer would notice the new program only after it has read input.
 static __noinline void record_start(__u32 service_id) {
   const struct ServerRecord* server = bpf_map_lookup_elem(&service_servers, &service_id);
-  __u64* const start_time_ns = bpf_map_lookup_elem(&service_starts, &service_id);
-  if (!server || !start_time_ns) return;
+  if (!server) return;
   if (server->end_time_ns ? !descends_from_server((void*)bpf_get_current_task(), server)
                           : find_current_server(service_id) != 0)
-    *start_time_ns = bpf_ktime_get_boot_ns();
+    set_start_time(service_id);
 }
 
 // Returns the number of copied bytes.

@@ -248,8 +248,11 @@ Result<> ProcessHooks::attach_service(std::uint32_t service_id, const Path& cgro
 void ProcessHooks::detach_service(std::uint32_t service_id, const Path& cgroup_directory) {
   ModuleHolds::remove_service(pin_directory_, service_id);
   remove_cgroup(service_id, cgroup_directory);
-  bpf_map_delete_elem(event_rings_.get(), &service_id);
   std::ignore = update_map(service_servers_, service_id, ServerRecord{});
+}
+
+void ProcessHooks::remove_event_ring(std::uint32_t service_id) {
+  bpf_map_delete_elem(event_rings_.get(), &service_id);
 }
 
 void ProcessHooks::remove_cgroup(std::uint32_t service_id, const Path& cgroup_directory) {

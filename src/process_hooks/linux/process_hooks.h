@@ -34,6 +34,9 @@ class ProcessHooks {
   // Idempotent.
   void detach_service(std::uint32_t service_id, const Path& cgroup_directory);
 
+  // Frees what EventRing::create has installed.
+  void remove_event_ring(std::uint32_t service_id);
+
   // Attaches the programs again whose pin has been removed. Returns whether it has attached one.
   bool restore_links();
 
