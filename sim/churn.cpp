@@ -94,7 +94,7 @@ void Churn::publish_revision() {
   }
   add_revision(delta_bytes);
   overlay::Node& issuer = fleet_.get_host(0).get_node();
-  stores_[0].offer_update(DocumentKind::Supplement, *revisions_.back().delta);
+  stores_[0].offer_update(DocumentKind::Supplement, {}, *revisions_.back().delta);
   issuer.announce_documents(stores_[0], true, fleet_.get_time());
 }
 
@@ -139,7 +139,8 @@ overlay::SharedBytes Churn::Store::find_delta(DocumentKind kind, const overlay::
   return churn_.revisions_[base.revision + 1].delta;
 }
 
-bool Churn::Store::offer_update(DocumentKind /*kind*/, Bytes update) {
+bool Churn::Store::offer_update(DocumentKind /*kind*/, const overlay::DocumentId& /*id*/,
+                                Bytes update) {
   if (update.size() <= sizeof(std::uint64_t)) return false;
   const auto next =
       load_big_endian<std::uint64_t>(update.substr(update.size() - sizeof(std::uint64_t)));

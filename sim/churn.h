@@ -59,7 +59,8 @@ class Churn {
     bool needs_document(overlay::DocumentKind kind, const overlay::DocumentId& id) override {
       return !is_frozen && get_document_id(kind) < id;
     }
-    bool offer_update(overlay::DocumentKind kind, Bytes update) override;
+    bool offer_update(overlay::DocumentKind kind, const overlay::DocumentId& id,
+                      Bytes update) override;
     std::optional<ConfirmationGoal> select_confirmation_goal() override { return std::nullopt; }
     void handle_confirmation() override {}
     bool has_adopted_supplement(const overlay::DocumentDigest& /*digest*/) override {

@@ -30,7 +30,8 @@ Result<> Agent::start_enrolment() {
                              const ProtectedService* const service = find_service(name);
                              return service != nullptr && service->get_stop_reason().empty();
                            },
-                           [this] { attacher_->detach_removed_services(config_); }});
+                           [this] { attacher_->detach_removed_services(config_); },
+                           [this] { enrolment_->announce_documents(false); }});
   enrolment_ = std::make_unique<HostEnrolment>(*enrolment_context_, *policy_,
                                                std::bind_front(&Agent::adopt_roster, this));
   TOCSIN_RETURN_IF_ERROR(policy_->load_state());

@@ -10,6 +10,7 @@
 #include "enrolment/token.h"
 #include "platform/clock.h"
 #include "platform/random.h"
+#include "roster/roster_update.h"
 
 namespace tocsin {
 namespace {
@@ -50,7 +51,7 @@ Result<IssuerGrant> update_grant(const IssuerOptions& options, IssuerGrant grant
 Result<RosterPointer> make_roster(std::uint64_t version, const std::vector<RosterHost>& hosts,
                                   const std::optional<IssuerGrant>& grant,
                                   const PrivateKey& operator_key) {
-  TOCSIN_ASSIGN_OR_RETURN(encoding, sign_roster(version, hosts, operator_key));
+  TOCSIN_ASSIGN_OR_RETURN(encoding, sign_listed_hosts(version, hosts, operator_key));
   TOCSIN_ASSIGN_OR_RETURN(roster,
                           Roster::decode(std::move(encoding), operator_key.get_public_key()));
   return grant ? authorise_issuer(roster, *grant, operator_key) : roster;

@@ -26,7 +26,31 @@ tl::unexpected<Error> make_file_error(const Config& config, std::string_view key
   return make_error("{}: {}=\"{}\": {}", config.path.string(), key, value.string(), error.message);
 }
 
+Result<std::shared_ptr<const Roster>> load_primary_roster(const Config& config) {
+  const Path update_path = get_roster_update_path(config);
+  const auto provisioned = Roster::load(config.roster_file, config.operator_key);
+  // A read error must not bring back an older roster.
+  if (std::error_code error; exists(update_path, error))
+    TOCSIN_RETURN_IF_ERROR(read_file(update_path, kMaxRosterFileBytes));
+  const auto update = Roster::load(update_path, config.operator_key);
+  if (provisioned && update) {
+    return (*update)->is_newer_than(**provisioned) ? update : provisioned;
+  }
+  if (!provisioned && !update) {
+    return make_file_error(config, "roster_file", config.roster_file, provisioned.error());
+  }
+  if (std::error_code error;
+      std::filesystem::exists(update ? config.roster_file : update_path, error)) {
+    spdlog::warn("ignored a roster: {}", (update ? provisioned : update).error().message);
+  }
+  return update ? update : provisioned;
+}
+
 }  // namespace
+
+Path get_backup_path(const Config& config, const Path& data_path) {
+  return Path(config.key_file) += "." + data_path.filename().string();
+}
 
 Path get_roster_update_path(const Config& config) {
   return config.data_directory / "roster.signed";
@@ -56,23 +80,10 @@ Result<HostIdentity> load_host_identity(const Config& config) {
 }
 
 Result<std::shared_ptr<const Roster>> load_newest_roster(const Config& config) {
-  const Path update_path = get_roster_update_path(config);
-  const auto provisioned = Roster::load(config.roster_file, config.operator_key);
-  // A read error must not bring back an older roster.
-  if (std::error_code error; exists(update_path, error))
-    TOCSIN_RETURN_IF_ERROR(read_file(update_path, kMaxRosterFileBytes));
-  const auto update = Roster::load(update_path, config.operator_key);
-  if (provisioned && update) {
-    return (*update)->is_newer_than(**provisioned) ? update : provisioned;
-  }
-  if (!provisioned && !update) {
-    return make_file_error(config, "roster_file", config.roster_file, provisioned.error());
-  }
-  if (std::error_code error;
-      std::filesystem::exists(update ? config.roster_file : update_path, error)) {
-    spdlog::warn("ignored a roster: {}", (update ? provisioned : update).error().message);
-  }
-  return update ? update : provisioned;
+  TOCSIN_ASSIGN_OR_RETURN(roster, load_primary_roster(config));
+  const auto backup =
+      Roster::load(get_backup_path(config, get_roster_update_path(config)), config.operator_key);
+  return backup && (*backup)->is_newer_than(*roster) ? *backup : roster;
 }
 
 Result<> save_first_roster(const Config& config, const Roster& roster) {
@@ -87,7 +98,13 @@ Result<> save_newer_roster(const Config& config, const Roster& roster) {
 }
 
 Result<> save_roster_update(const Config& config, const Roster& roster) {
-  return write_roster(get_roster_update_path(config), roster);
+  const Path path = get_roster_update_path(config);
+  TOCSIN_RETURN_IF_ERROR(write_roster(path, roster));
+  const Path backup_path = get_backup_path(config, path);
+  // The directory of key_file may be read-only.
+  if (std::error_code error; roster.get_supplement() != nullptr || exists(backup_path, error))
+    std::ignore = write_roster(backup_path, roster);
+  return {};
 }
 
 }  // namespace tocsin

@@ -7,6 +7,7 @@
 
 // The key and roster files that a configuration names. A host has up to two rosters: roster_file,
 // which provisioning supplies, and DATA/roster.signed, which holds updates. The newer one applies.
+// In a fleet with an issuer the update also has a backup.
 namespace tocsin {
 
 struct HostIdentity {
@@ -19,6 +20,9 @@ struct HostIdentity {
 };
 
 [[nodiscard]] Path get_roster_update_path(const Config& config);
+// A second copy of a file of the data directory, beside key_file. Without it, a host with an old or
+// empty data directory would serve under former witnesses or settings until its peers answer.
+[[nodiscard]] Path get_backup_path(const Config& config, const Path& data_path);
 [[nodiscard]] Endpoint get_default_listen_endpoint(const Endpoint& roster_address);
 
 // Fails if the key is not in the roster.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "config/applied_policy.h"
+#include "config/host_identity.h"
 #include "config/local_fleet.h"
 
 namespace tocsin {
@@ -13,6 +15,8 @@ std::vector<std::string> list_private_paths(const Config& config) {
   // These can be created after a service has started.
   paths.insert(paths.end(), {config.path, config.key_file, config.roster_file,
                              config.data_directory, config.control_socket});
+  for (const Path& path : {get_roster_update_path(config), get_policy_state_path(config)})
+    paths.push_back(get_backup_path(config, path));
   if (config.guard_socket) paths.push_back(*config.guard_socket);
   // The loader keeps its socket, its pins and the observers' sockets in this directory.
   if (std::ranges::any_of(config.services, [](const ServiceConfig& service) {

@@ -32,6 +32,12 @@ class ChangeBudget {
     std::size_t counted_host_count;
   };
 
+  using FullTimes = std::array<TimePoint, 4>;  // When each bucket will be full.
+
+  ChangeBudget() = default;
+  explicit ChangeBudget(const FullTimes& full_times) : full_times_(full_times) {}
+
+  [[nodiscard]] const FullTimes& get_full_times() const { return full_times_; }
   // When a change that was offered at `offer_time` may be made. One that exceeds a bucket's
   // capacity waits until the rate has paid for it.
   [[nodiscard]] TimePoint get_ready_time(const RosterChange& change, const Terms& terms,
@@ -39,7 +45,7 @@ class ChangeBudget {
   void add_change(const RosterChange& change, const Terms& terms, TimePoint offer_time);
 
  private:
-  std::array<TimePoint, 4> full_times_{};
+  FullTimes full_times_{};
 };
 
 }  // namespace tocsin

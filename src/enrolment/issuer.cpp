@@ -48,7 +48,7 @@ Issuer::Issuer(PrivateKey key, IssuerRegistry registry, const RosterPointer& ros
 void Issuer::set_roster(const RosterPointer& roster) {
   if (roster == roster_) return;
   if (roster->get_version() != registry_.roster_version) {
-    budget_ = {};
+    registry_.budget = {};
     start_time_ = revision_time_ = expiry_check_time_ = current_time_;
   }
   if (std::pair(roster->get_version(), roster->get_revision()) >
@@ -269,8 +269,9 @@ std::size_t Issuer::add_change(const Registration& entry, RosterChange& change) 
 }
 
 Duration Issuer::get_delay(const RosterChange& change) const {
-  return budget_.get_ready_time(change, {get_grant(), counted_host_count_}, current_time_) -
-         current_time_;
+  const TimePoint run_time = registry_.get_run_time();
+  return registry_.budget.get_ready_time(change, {get_grant(), counted_host_count_}, run_time) -
+         run_time;
 }
 
 void Issuer::apply_change(Registration& entry, SupplementContent& content) const {
@@ -358,7 +359,7 @@ Result<std::optional<Issuer::Revision>> Issuer::make_revision() {
   for (Registration* entry : entries) apply_change(*entry, content);
   Bytes encoding = sign_supplement(std::move(content), *Roster::remove_supplement(roster_), key_);
   TOCSIN_ASSIGN_OR_RETURN(roster, Roster::add_supplement(roster_, std::move(encoding)));
-  budget_.add_change(change, {get_grant(), counted_host_count_}, current_time_);
+  registry_.budget.add_change(change, {get_grant(), counted_host_count_}, registry_.get_run_time());
   registry_.roster_revision = roster->get_revision();
   return Revision{roster,
                   make_supplement_delta(*roster_->get_supplement(), *roster->get_supplement())};

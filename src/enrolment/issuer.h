@@ -122,7 +122,6 @@ class Issuer {
   TimePoint current_time_;
   TimePoint start_time_ = current_time_;
   Bytes cookie_secret_;
-  ChangeBudget budget_;
   std::size_t counted_host_count_ = 0;
   bool has_host_on_probation_ = false;
   bool has_foreign_revision_ = false;

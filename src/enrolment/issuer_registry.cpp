@@ -1,13 +1,17 @@
 #include "enrolment/issuer_registry.h"
 
-// kMagic, a Header, each token's ID and record, each HostEntry, and the SHA-256 of all that.
+#include <utility>
+
+// kMagic, a Header, the budget's times in microseconds, each token's ID and record, each HostEntry,
+// and the SHA-256 of all that.
 namespace tocsin {
 namespace {
 
 using overlay::read_field;
 using overlay::write_field;
 
-constexpr ByteView kMagic = "TOCSIN REGISTRY 1\n";
+constexpr ByteView kMagic = "TOCSIN REGISTRY 2\n";
+constexpr std::chrono::microseconds kBudgetUnit{1};
 
 struct Header {
   std::uint64_t run_time_ms = 0;
@@ -37,6 +41,8 @@ Bytes encode_issuer_registry(const IssuerRegistry& registry) {
   write_field(encoding,
               Header{registry.run_time_ms, registry.lease_time_ms, registry.tick_time_ms,
                      registry.roster_version, registry.roster_revision, registry.tokens.size()});
+  for (const TimePoint time : registry.budget.get_full_times())
+    write_field(encoding, static_cast<std::uint64_t>(time.time_since_epoch() / kBudgetUnit));
   for (const auto& [token_id, token] : registry.tokens) {
     write_field(encoding, token_id);
     write_field(encoding, token);
@@ -61,6 +67,15 @@ Result<IssuerRegistry> decode_issuer_registry(ByteView encoding) {
   if (!read_field(input, header)) return damage;
   IssuerRegistry registry{header.run_time_ms, header.lease_time_ms, header.tick_time_ms,
                           header.roster_version, header.roster_revision};
+  ChangeBudget::FullTimes full_times;
+  for (TimePoint& time : full_times) {
+    std::uint64_t unit_count = 0;
+    if (!read_field(input, unit_count) ||
+        std::cmp_greater(unit_count, Duration::max() / 2 / kBudgetUnit))
+      return damage;
+    time = TimePoint(static_cast<std::int64_t>(unit_count) * kBudgetUnit);
+  }
+  registry.budget = ChangeBudget(full_times);
   for (std::uint64_t index = 0; index < header.token_count; ++index) {
     Bytes token_id;
     if (!read_field(input, token_id) || !read_field(input, registry.tokens[token_id]))

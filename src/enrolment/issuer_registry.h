@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "enrolment/change_budget.h"
 #include "enrolment/messages.h"
 
 namespace tocsin {
@@ -22,7 +23,7 @@ struct IssuerRegistry {
   // An expired host returns by itself. A removed one is remembered until the operator's next
   // roster lacks it, because that may come from an export that precedes the removal.
   enum class HostState : std::uint8_t { Active, Expired, Removed };
-  // A silent host that the operator has listed may run version 0.5.0, which knows no issuer.
+  // A silent host that the operator has listed may run a version before 0.7.0, without issuers.
   enum class Contact : std::uint8_t { Unknown, Joined, Renewed };
 
   struct Registration {
@@ -42,6 +43,11 @@ struct IssuerRegistry {
   std::uint64_t roster_revision = 0;
   std::map<std::string, TokenRecord> tokens;  // By ID.
   std::map<PublicKey, Registration> hosts;
+  ChangeBudget budget;  // On get_run_time(). The other hosts' budgets outlast the issuer's restart.
+
+  [[nodiscard]] TimePoint get_run_time() const {
+    return TimePoint(std::chrono::milliseconds(run_time_ms));
+  }
 };
 
 [[nodiscard]] Bytes encode_issuer_registry(const IssuerRegistry& registry);

@@ -97,8 +97,8 @@ Issuer::Objection Issuer::join_host(const PublicKey& key, const Endpoint& source
   return {};
 }
 
-// A witness with version 0.5.0 answers only hosts of the operator's roster, so a joined host needs
-// one of those in its site to relay the lease.
+// A witness before version 0.7.0 answers only hosts of the operator's roster, so a joined host
+// needs one of those in its site to relay the lease.
 Issuer::Objection Issuer::check_site_has_relay(const std::string& site) const {
   if (3 * unknown_names_.size() <= counted_host_count_) return {};
   const auto can_relay = [&](const auto& item) {
@@ -111,7 +111,7 @@ Issuer::Objection Issuer::check_site_has_relay(const std::string& site) const {
   if (!are_renewals_overdue()) return make_deferral(1s, "the issuer waits for the listed hosts");
   return make_refusal(
       "a host of site={} would get no lease, because {} listed hosts have never contacted the "
-      "issuer and may run version 0.5.0. Upgrade them, or a listed host of that site",
+      "issuer and may run a version before 0.7.0. Upgrade them, or a listed host of that site",
       site, unknown_names_.size());
 }
 

@@ -89,7 +89,14 @@ struct ProbeReply {
   TOCSIN_WIRE_FIELDS(nonce);
 };
 
-using Message = std::variant<Request, Challenge, Deferral, Refusal, Admission, Probe, ProbeReply>;
+// Between any two hosts.
+struct SupplementMessage {
+  Bytes content;  // A message of RosterTransfer.
+  TOCSIN_WIRE_FIELDS(content);
+};
+
+using Message = std::variant<Request, Challenge, Deferral, Refusal, Admission, Probe, ProbeReply,
+                             SupplementMessage>;
 
 // 0 for a message without one.
 [[nodiscard]] std::uint64_t get_request_id(const Message& message);

@@ -10,6 +10,7 @@
 
 #include "platform/files.h"
 #include "roster/host_record.h"
+#include "roster/roster_update.h"
 #include "roster/supplement.h"
 
 // Format version 1, with the fields of host_record.h.
@@ -353,9 +354,10 @@ Result<> UniqueHostFields::add_host(const RosterHost& host) {
   return {};
 }
 
-Result<> validate_roster_hosts(const std::vector<RosterHost>& hosts) {
+namespace {
+
+Result<> validate_host_fields(const std::vector<RosterHost>& hosts) {
   TOCSIN_RETURN_IF_ERROR(check_count("host_count", hosts.size(), kMaxRosterHostCount));
-  UniqueHostFields unique_fields;
   std::unordered_set<std::string_view> site_names;
   std::size_t byte_count = kFixedBytes;
   for (const RosterHost& host : hosts) {
@@ -367,18 +369,36 @@ Result<> validate_roster_hosts(const std::vector<RosterHost>& hosts) {
     TOCSIN_RETURN_IF_ERROR(validate_roster_name("site", host.site));
     TOCSIN_RETURN_IF_ERROR(parse_endpoint(to_string(host.address)));
     TOCSIN_RETURN_IF_ERROR(host.public_key.validate_order());
-    TOCSIN_RETURN_IF_ERROR(unique_fields.add_host(host));
   }
   TOCSIN_RETURN_IF_ERROR(check_count("byte_count", byte_count, kMaxRosterBytes));
   return check_count("site_count", site_names.size(), kMaxRosterSiteCount);
 }
 
+Result<> check_unique_fields(const std::vector<RosterHost>& hosts) {
+  UniqueHostFields unique_fields;
+  for (const RosterHost& host : hosts) TOCSIN_RETURN_IF_ERROR(unique_fields.add_host(host));
+  return {};
+}
+
+}  // namespace
+
+Result<> validate_roster_hosts(const std::vector<RosterHost>& hosts) {
+  return validate_host_fields(hosts).and_then([&] { return check_unique_fields(hosts); });
+}
+
 Result<Bytes> sign_roster(std::uint64_t version, const std::vector<RosterHost>& hosts,
                           const PrivateKey& operator_key) {
+  TOCSIN_ASSIGN_OR_RETURN(encoding, sign_listed_hosts(version, hosts, operator_key));
+  TOCSIN_RETURN_IF_ERROR(check_unique_fields(hosts));
+  return encoding;
+}
+
+Result<Bytes> sign_listed_hosts(std::uint64_t version, const std::vector<RosterHost>& hosts,
+                                const PrivateKey& operator_key) {
   if (version == 0) {
     return make_error("roster has version=0, expected at least 1");
   }
-  TOCSIN_RETURN_IF_ERROR(validate_roster_hosts(hosts));
+  TOCSIN_RETURN_IF_ERROR(validate_host_fields(hosts));
   // Without a witness every lease is open, also on a host that is cut off.
   if (std::ranges::none_of(hosts, &RosterHost::is_counted))
     return make_error("no host has installed=yes and intermittent=no, so none can renew a lease");

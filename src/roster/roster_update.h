@@ -23,4 +23,10 @@ namespace tocsin {
                                              const std::vector<RosterHost>& new_hosts,
                                              std::size_t allowed_removal_count);
 
+// Like sign_roster, for hosts of one verified roster, whose names and keys are therefore unique.
+// They may share an address: DHCP can give a host that of another one that is down.
+[[nodiscard]] Result<Bytes> sign_listed_hosts(std::uint64_t version,
+                                              const std::vector<RosterHost>& hosts,
+                                              const PrivateKey& operator_key);
+
 }  // namespace tocsin

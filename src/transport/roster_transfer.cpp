@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "platform/clock.h"
+#include "roster/supplement.h"
 
 namespace tocsin {
 namespace {
@@ -56,17 +57,30 @@ void RosterTransfer::set_roster(std::shared_ptr<const Roster> roster,
   unlisted_downloads_.clear();
 }
 
+std::uint64_t RosterTransfer::get_version() const {
+  return content_ == Content::Roster ? roster_->get_version() : roster_->get_revision();
+}
+
+ByteView RosterTransfer::get_encoding() const {
+  if (content_ == Content::Roster) return roster_->get_encoding();
+  const Supplement* const supplement = roster_->get_supplement();
+  return supplement != nullptr ? supplement->encoding : ByteView();
+}
+
 void RosterTransfer::send_offer(HostIndex peer) {
-  if (roster_->get_version() == 1) return;  // No roster is older.
+  if (get_version() <= 1) return;  // No roster is older.
   const TimePoint current_time = get_current_time();
   std::erase_if(uploads_,
                 [&](const auto& entry) { return entry.second.expiry_time <= current_time; });
-  const std::size_t total_bytes = roster_->get_encoding().size();
+  const std::size_t total_bytes = get_encoding().size();
   Upload& upload = uploads_[peer];
   upload.remaining_chunk_count = kCopyCount * count_chunks(total_bytes);
   upload.expiry_time = current_time + kUploadRetention;
-  handlers_.send_to_host(peer,
-                         encode_message(MessageType::Offer, roster_->get_version(), total_bytes));
+  handlers_.send_to_host(peer, encode_message(MessageType::Offer, get_version(), total_bytes));
+}
+
+bool RosterTransfer::is_offer(ByteView message) {
+  return message.starts_with(static_cast<char>(MessageType::Offer));
 }
 
 bool RosterTransfer::handle_message(ByteView key, const SocketAddress& source, ByteView message) {
@@ -79,7 +93,7 @@ bool RosterTransfer::handle_message(ByteView key, const SocketAddress& source, B
       handle_offer(key, {source, version, number});
       return true;
     case MessageType::Request:
-      if (version == roster_->get_version()) handle_request(key, number);
+      if (version == get_version()) handle_request(key, number);
       return true;
     case MessageType::Chunk:
       handle_chunk(key, version, number, message.substr(kHeaderBytes));
@@ -90,7 +104,7 @@ bool RosterTransfer::handle_message(ByteView key, const SocketAddress& source, B
 
 void RosterTransfer::handle_offer(ByteView key, Download offer) {
   DownloadMap& downloads = get_downloads(key);
-  if (offer.version <= roster_->get_version() || downloads.contains(Bytes(key))) return;
+  if (offer.version <= get_version() || downloads.contains(Bytes(key))) return;
   if (downloads.size() == kMaxDownloadCount)
     downloads.erase(std::ranges::min_element(downloads, {}, kCountReceivedChunks));
   send_request(key, downloads[Bytes(key)] = std::move(offer));
@@ -105,13 +119,13 @@ void RosterTransfer::handle_request(ByteView key, std::uint32_t first_index) {
   Upload& upload = entry->second;
   if (!self_ || roster_->get_site_index(*peer) != roster_->get_site_index(*self_))
     upload.next_send_time = current_time + kRemoteWindowInterval;
-  const ByteView encoding = roster_->get_encoding();
+  const ByteView encoding = get_encoding();
   const std::size_t end_index =
       std::min(count_chunks(encoding.size()), std::size_t{first_index} + kWindowChunkCount);
   for (std::size_t index = first_index; index < end_index && upload.remaining_chunk_count > 0;
        ++index, --upload.remaining_chunk_count) {
     handlers_.send_to_host(*peer,
-                           encode_message(MessageType::Chunk, roster_->get_version(), index,
+                           encode_message(MessageType::Chunk, get_version(), index,
                                           encoding.substr(index * kChunkBytes, kChunkBytes)));
   }
 }

@@ -25,18 +25,21 @@ namespace tocsin {
 class RosterTransfer : public std::enable_shared_from_this<RosterTransfer> {
  public:
   using SocketAddress = asio::ip::udp::endpoint;
+  // For a Supplement, each message has the revision in place of the version.
+  enum class Content : std::uint8_t { Roster, Supplement };
   struct Handlers {
     std::function<void(HostIndex, ByteView message)> send_to_host;
     std::function<void(ByteView key, const SocketAddress&, ByteView message)> send_to_address;
     std::function<void(Bytes encoding)> on_roster;
   };
 
-  RosterTransfer(asio::io_context& io_context, Handlers handlers)
-      : handlers_(std::move(handlers)), timer_(io_context) {}
+  RosterTransfer(asio::io_context& io_context, Handlers handlers, Content content = Content::Roster)
+      : handlers_(std::move(handlers)), content_(content), timer_(io_context) {}
 
   // Must precede the other calls. `self` is absent if the roster lacks this host.
   void set_roster(std::shared_ptr<const Roster> roster, std::optional<HostIndex> self);
   void send_offer(HostIndex peer);
+  [[nodiscard]] static bool is_offer(ByteView message);
   // `key` is authenticated. Returns false if the message is malformed.
   [[nodiscard]] bool handle_message(ByteView key, const SocketAddress& source, ByteView message);
 
@@ -57,6 +60,8 @@ class RosterTransfer : public std::enable_shared_from_this<RosterTransfer> {
   };
   using DownloadMap = std::map<Bytes, Download>;  // By the sender's key.
 
+  [[nodiscard]] std::uint64_t get_version() const;
+  [[nodiscard]] ByteView get_encoding() const;
   void handle_offer(ByteView key, Download offer);
   void handle_request(ByteView key, std::uint32_t first_index);
   void handle_chunk(ByteView key, std::uint64_t version, std::uint32_t index, ByteView data);
@@ -66,6 +71,7 @@ class RosterTransfer : public std::enable_shared_from_this<RosterTransfer> {
   [[nodiscard]] DownloadMap& get_downloads(ByteView key);
 
   Handlers handlers_;
+  Content content_;
   std::shared_ptr<const Roster> roster_;
   std::optional<HostIndex> self_;
   std::map<HostIndex, Upload> uploads_;

@@ -211,7 +211,7 @@ TEST_F(IssuerTest, refuses_a_site_that_only_old_witnesses_could_serve) {
   start_with_token(4);
   secret_ = require_value(issuer_->create_token("site-1", 1, 1h)).secret;
   run_for(20s);
-  EXPECT_THAT(std::get<Refusal>(send_join(make_counted_host(5))).reason, HasSubstr("0.5.0"));
+  EXPECT_THAT(std::get<Refusal>(send_join(make_counted_host(5))).reason, HasSubstr("before 0.7.0"));
   send_renewal(make_counted_host(3, "site-1"));
   send_join(make_counted_host(5));
   run_for(1s);

@@ -167,7 +167,8 @@ def test_host_that_was_away_adopts_more_than_the_rate_once_witnesses_confirm_it(
     token = fleet.create_token()
     absent_host, *_ = [fleet.join_host(token, name) for name in "abc"]
     fleet.wait_for_witness_count(4)
-    # The witnesses get a new budget with each start, as they would over several days.
+    # The witnesses get a new budget with each start, and the issuer with a new registry, as they
+    # would over several days.
     signed_path = fleet.sign_next_roster("authorise", "--rate", "1/d", "--probation", "24h")
     fleet.issuer.run("roster", "apply", signed_path)
     for host in fleet.hosts:
@@ -178,11 +179,12 @@ def test_host_that_was_away_adopts_more_than_the_rate_once_witnesses_confirm_it(
     witnesses = fleet.list_running_hosts()
     names = {"first", *"abc"}
     for name in "de":
-        fleet.run_join(fleet.create_host(), token["token"], name)
+        fleet.run_join(fleet.create_host(), fleet.create_token()["token"], name)
         names.add(name)
         fleet.wait_for_names(names)
         for host in witnesses:
             host.stop(signal.SIGTERM)
+            (host.data_directory / "issuer").unlink(missing_ok=True)
             host.start()
         for host in witnesses:
             host.wait_until_serving()

@@ -117,6 +117,7 @@ def test_policy_adopts_running_units_and_releases_them(create_hosts):
     # The agent's user can put the old policy back, but the loader no longer honours it.
     host.run_shell(
         """systemctl stop tocsin; systemctl restart tocsin-loader
+        rm /var/lib/tocsin/host.key.policy
         cp /run/first-policy /var/lib/tocsin/data/policy; systemctl start tocsin"""
     )
     host.wait_for_status(lambda status: "version=1 is older than version=2" in str(status))

@@ -37,6 +37,10 @@ HostEnrolment::HostEnrolment(const EnrolmentContext& context, HostPolicy& policy
                 std::ignore = adopt_accepted_roster();
                 announce_documents(true);
               }),
+      transfer_(context,
+                [this](Bytes encoding) {
+                  if (offer_supplement(std::move(encoding))) announce_documents(false);
+                }),
       saved_roster_(context.get_identity().roster),
       adoption_timer_(context.io_context),
       save_timer_(context.io_context) {}
@@ -49,6 +53,7 @@ void HostEnrolment::start() {
   counted_host_count_ = count_counted_hosts(*context_.get_identity().roster);
   issuer_.set_roster(updates_.get_accepted_roster());
   renewal_.follow_roster(true);
+  transfer_.follow_roster();
   announce_documents(false);
 }
 
@@ -70,6 +75,8 @@ void HostEnrolment::handle_introduction(const PublicKey& sender, const Endpoint&
                                         ByteView payload) {
   const Result<enrolment::Message> message = enrolment::decode_message(payload);
   if (!message) return;
+  if (const auto* content = std::get_if<enrolment::SupplementMessage>(&*message))
+    return transfer_.handle_message(sender, source, *content);
   issuer_.handle_message(sender, source, *message);
   renewal_.handle_message(sender, source, *message);
 }
@@ -93,6 +100,7 @@ Result<> HostEnrolment::adopt_accepted_roster() {
   counted_host_count_ = count_counted_hosts(*context_.get_identity().roster);
   issuer_.set_roster(roster);
   renewal_.follow_roster(is_listed_);
+  transfer_.follow_roster();
   if (saved_roster_ != context_.get_identity().roster)
     schedule_call(save_timer_, save_time_, [this] { save_roster(); });
   schedule_call(adoption_timer_, updates_.get_ready_time(), [this] { schedule_adoption(); });
@@ -131,16 +139,31 @@ overlay::SharedBytes HostEnrolment::find_delta(DocumentKind kind, const overlay:
 }
 
 bool HostEnrolment::needs_document(DocumentKind kind, const overlay::DocumentId& id) {
+  if (kind == DocumentKind::AppliedPolicy) return policy_.needs_applied_policy(id);
   return get_document_id(kind) < id && (kind == DocumentKind::Policy ||
                                         id.version == updates_.get_newest_roster()->get_version());
 }
 
-bool HostEnrolment::offer_update(DocumentKind kind, Bytes update) {
-  const Result<> result = kind == DocumentKind::Policy
-                              ? policy_.offer_policy(update)
-                              : updates_.offer_update(std::move(update), get_current_time());
-  if (result && kind == DocumentKind::Supplement) schedule_adoption();
-  return result.has_value();
+bool HostEnrolment::offer_update(DocumentKind kind, const overlay::DocumentId& id, Bytes update) {
+  if (kind == DocumentKind::Supplement) return offer_supplement(std::move(update));
+  if (kind == DocumentKind::AppliedPolicy)
+    return policy_.offer_applied_policy(id, update).has_value();
+  // The same bytes may just have come as a peer's AppliedPolicy.
+  return policy_.offer_policy(update) || policy_.get_document(kind).id == id;
+}
+
+bool HostEnrolment::offer_supplement(Bytes update) {
+  if (!updates_.offer_update(std::move(update), get_current_time())) return false;
+  // If the issuer is the only witness that a returning host knows, nobody else can confirm what it
+  // has missed. It then trusts the signature, as a joining host does.
+  const Roster& accepted = *updates_.get_accepted_roster();
+  const auto issuer =
+      accepted.find_host(updates_.get_newest_roster()->get_supplement()->grant.issuer_key);
+  if (transfer_.is_catching_up() && issuer && accepted.get_host(*issuer).is_counted() &&
+      count_counted_hosts(accepted) == 1)
+    updates_.install_roster(RosterPointer(updates_.get_newest_roster()), {}, get_current_time());
+  schedule_adoption();
+  return true;
 }
 
 std::optional<overlay::DocumentStore::ConfirmationGoal> HostEnrolment::select_confirmation_goal() {

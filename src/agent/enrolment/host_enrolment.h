@@ -2,6 +2,7 @@
 
 #include "agent/enrolment/issuer_service.h"
 #include "agent/enrolment/membership_renewal.h"
+#include "agent/enrolment/supplement_transfer.h"
 
 namespace tocsin {
 
@@ -39,13 +40,15 @@ class HostEnrolment final : private overlay::DocumentStore {
   overlay::SharedBytes find_delta(overlay::DocumentKind kind,
                                   const overlay::DocumentId& base) override;
   bool needs_document(overlay::DocumentKind kind, const overlay::DocumentId& id) override;
-  bool offer_update(overlay::DocumentKind kind, Bytes update) override;
+  bool offer_update(overlay::DocumentKind kind, const overlay::DocumentId& id,
+                    Bytes update) override;
   std::optional<ConfirmationGoal> select_confirmation_goal() override;
   void handle_confirmation() override;
   bool has_adopted_supplement(const overlay::DocumentDigest& digest) override {
     return updates_.has_accepted_supplement(digest);
   }
 
+  bool offer_supplement(Bytes update);
   void schedule_adoption();
   Result<> adopt_accepted_roster();
 
@@ -55,6 +58,7 @@ class HostEnrolment final : private overlay::DocumentStore {
   RosterUpdates updates_;
   IssuerService issuer_;
   MembershipRenewal renewal_{context_};
+  SupplementTransfer transfer_;
   RosterPointer saved_roster_;
   std::size_t counted_host_count_ = 0;
   bool is_listed_ = true;    // In the accepted roster.

@@ -168,7 +168,7 @@ std::vector<std::string> IssuerService::list_warnings() const {
     const std::vector<std::string>& names = issuer_->get_unknown_hosts();
     warnings.push_back(fmt::format(
         "no probation ends, because {} listed hosts have never contacted the issuer, starting with "
-        "{}: upgrade them from version 0.5.0, start them, or run `tocsin issuer remove`",
+        "{}: upgrade them to version 0.7.0, start them, or run `tocsin issuer remove`",
         names.size(), names.front()));
   }
   return warnings;

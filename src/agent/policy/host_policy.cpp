@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "agent/policy/unit_probe.h"
+#include "config/host_identity.h"
 #include "enrolment/roster_updates.h"
 #include "platform/clock.h"
 
@@ -16,6 +17,10 @@ constexpr Duration kProbeInterval = 15s;
 constexpr Duration kRefusalRetryInterval = 1min;
 // A crash lengthens a stage's delay by at most this.
 constexpr Duration kSaveInterval = 1min;
+// A unit that restarts, or that starts after the agent, has not been stopped by the operator.
+constexpr Duration kMinStopDuration = 1min;
+// Later a peer cannot end a stage's delay, so a hostile one cannot hasten a roll-out.
+constexpr Duration kCatchUpPeriod = 1min;
 constexpr auto kPhaseNames = std::to_array<std::string_view>(
     {"none", "in force", "waiting", "not in a stage", "refused", "ignored"});
 
@@ -24,12 +29,50 @@ HostPolicy::Document make_document(const Bytes& encoding, std::uint64_t version)
           std::make_shared<const Bytes>(encoding)};
 }
 
+const ServiceConfig* find_unit_table(const Config& config, const std::string& unit) {
+  const auto service =
+      std::ranges::find(config.services, unit, [](const auto& entry) { return entry.target.unit; });
+  return service == config.services.end() ? nullptr : &*service;
+}
+
+// A damaged file is set aside. It and a missing one are an empty state.
+Result<PolicyState> read_policy_state(const Path& path) {
+  std::error_code error;
+  if (!exists(path, error) && !error) return PolicyState();
+  TOCSIN_ASSIGN_OR_RETURN(encoding, read_file(path, kMaxPolicyStateBytes));
+  if (Result<PolicyState> state = decode_policy_state(encoding)) return state;
+  spdlog::error("{} is damaged", path.string());
+  std::filesystem::rename(path, path.parent_path() / "damaged-policy", error);
+  return PolicyState();
+}
+
+// The backup is written first, so it wins unless it has an older version.
+Result<PolicyState> restore_policy_state(const Config& config) {
+  const Path path = get_policy_state_path(config);
+  TOCSIN_ASSIGN_OR_RETURN(state, read_policy_state(path));
+  const auto get_versions = [&](const PolicyState& entry) {
+    return std::pair(
+        verify_policy(entry.applied_encoding, config.operator_key).value_or(SignedPolicy()).version,
+        verify_policy(entry.newest_encoding, config.operator_key).value_or(SignedPolicy()).version);
+  };
+  Result<PolicyState> backup =
+      read_file(get_backup_path(config, path), kMaxPolicyStateBytes).and_then(decode_policy_state);
+  if (!backup || *backup == state || get_versions(*backup).second == 0 ||
+      get_versions(*backup) < get_versions(state))
+    return state;
+  // The loader and the commands read this file.
+  if (const Result<> result = write_file_atomically(path, encode_policy_state(*backup)); !result)
+    spdlog::error("cannot restore the policy: {}", result.error().message);
+  return backup;
+}
+
 }  // namespace
 
 HostPolicy::HostPolicy(const EnrolmentContext& context, Services services)
     : context_(context),
       services_(std::move(services)),
       operator_key_(context.config.operator_key),
+      start_time_(get_current_time()),
       timer_(context.io_context) {}
 
 HostPolicy::~HostPolicy() {
@@ -37,30 +80,31 @@ HostPolicy::~HostPolicy() {
 }
 
 Result<> HostPolicy::load_state() {
-  const Path path = get_policy_state_path(context_.config);
-  std::error_code error;
-  if (!exists(path, error) && !error) return {};
-  TOCSIN_ASSIGN_OR_RETURN(encoding, read_file(path, kMaxPolicyStateBytes));
-  const Result<PolicyState> state = decode_policy_state(encoding);
-  if (!state) {
-    spdlog::error("{} is damaged", path.string());
-    std::filesystem::rename(path, path.parent_path() / "damaged-policy", error);
-    return {};
+  TOCSIN_ASSIGN_OR_RETURN(state, restore_policy_state(context_.config));
+  if (const auto newest = verify_policy(state.newest_encoding, operator_key_)) {
+    set_newest_policy(state.newest_encoding, newest->version);
+    arrival_time_ -= std::chrono::milliseconds(state.waited_ms);
+    is_saved_ = false;  // `tocsin join` writes no backup.
   }
-  if (const auto newest = verify_policy(state->newest_encoding, operator_key_)) {
-    set_newest_policy(state->newest_encoding, newest->version);
-    arrival_time_ -= std::chrono::milliseconds(state->waited_ms);
-  }
-  if (Result<Policy> policy = decode_policy(state->applied_encoding, operator_key_)) {
-    applied_ = make_document(state->applied_encoding, policy->version);
-    settings_ = {std::move(*policy), *state};
-  } else if (!state->applied_encoding.empty()) {
+  if (Result<Policy> policy = decode_policy(state.applied_encoding, operator_key_)) {
+    applied_ = make_applied_document(state.applied_encoding, *policy);
+    settings_ = {std::move(*policy), state};
+  } else if (!state.applied_encoding.empty()) {
     key_warning_ = "the saved policy no longer applies: " + policy.error().message;
   }
   return {};
 }
 
+HostPolicy::Document HostPolicy::make_applied_document(const Bytes& encoding,
+                                                       const Policy& policy) const {
+  Document document = make_document(encoding, policy.version);
+  if (const std::optional<std::size_t> stage = policy.find_stage(context_.get_own_host()))
+    document.id.revision = policy.stages[*stage].delay / 1ms;
+  return document;
+}
+
 void HostPolicy::set_newest_policy(const Bytes& encoding, std::uint64_t version) {
+  previous_version_ = newest_.id.version;
   newest_ = make_document(encoding, version);
   newest_policy_ = decode_policy(encoding, operator_key_);
   arrival_time_ = get_current_time();
@@ -82,22 +126,59 @@ Result<> HostPolicy::offer_policy(const Bytes& encoding) {
   return {};
 }
 
+bool HostPolicy::needs_applied_policy(const overlay::DocumentId& id) const {
+  const bool is_skipped = id.version > previous_version_ && id.version < newest_.id.version;
+  const auto delay = required_delays_ms_.find(id.version);
+  return context_.config.follows_policy && id.version > applied_.id.version &&
+         (is_skipped || get_current_time() < start_time_ + kCatchUpPeriod) &&
+         missed_encoding_.empty() &&
+         (delay == required_delays_ms_.end() || id.revision >= delay->second);
+}
+
+Result<> HostPolicy::offer_applied_policy(const overlay::DocumentId& id, const Bytes& encoding) {
+  TOCSIN_ASSIGN_OR_RETURN(signed_policy, verify_policy(encoding, operator_key_));
+  if (signed_policy.version != id.version)
+    return make_error("policy version={} is not version={}", signed_policy.version, id.version);
+  // It may have arrived as the newest one meanwhile.
+  if (!needs_applied_policy(id)) return {};
+  std::ignore = offer_policy(encoding);
+  std::uint64_t& required_delay_ms = required_delays_ms_[id.version] = UINT64_MAX;
+  const Result<Policy> policy = decode_policy(encoding, operator_key_);
+  if (!policy || !policy->find_stage(context_.get_own_host())) return {};
+  const std::uint64_t delay_ms = make_applied_document(encoding, *policy).id.revision;
+  if (id.revision < delay_ms) {
+    required_delay_ms = delay_ms;
+  } else {
+    missed_encoding_ = encoding;
+    schedule_review();
+  }
+  return {};
+}
+
+bool HostPolicy::has_run_recently(const std::string& name) const {
+  const auto entry = running_times_.find(name);
+  return services_.is_running(name) ||
+         get_current_time() <
+             (entry == running_times_.end() ? start_time_ : entry->second) + kMinStopDuration;
+}
+
 Result<> HostPolicy::check_policy(const Policy& policy) const {
   PolicyState state = settings_.state;
   state.site = context_.get_own_host().site;
+  Config config = services_.get_file_config();
   // A misspelt name would otherwise end the protection of a service that runs.
   const std::map<std::string, std::string> units = policy.list_units(state.site);
   for (const auto& [name, adoption] : state.adoptions) {
     for (const auto& [new_name, new_unit] : units) {
-      if ((new_name == name) == (new_unit == adoption.unit) || !services_.is_running(name))
+      if ((new_name == name) == (new_unit == adoption.unit) || !has_run_recently(name) ||
+          find_unit_table(config, adoption.unit) != nullptr)
         continue;
       return make_error(
           "service={} runs as unit={}, but the policy has service={} with unit={}. To change that, "
-          "stop the unit, or first apply a version without the service",
+          "stop the unit for a minute, or first apply a version without the service",
           name, adoption.unit, new_name, new_unit);
     }
   }
-  Config config = services_.get_file_config();
   return impose_policy(policy, state, config);
 }
 
@@ -129,18 +210,25 @@ void HostPolicy::review_policy() {
     return schedule_call(timer_, current_time + kBusyInterval, [this] { review_policy(); });
   if (std::exchange(operator_key_, context_.config.operator_key) != context_.config.operator_key) {
     newest_ = applied_ = {};
+    required_delays_ms_.clear();
+    missed_encoding_.clear();
     phase_ = Phase::None;
     if (settings_.policy)
       key_warning_ =
           "the policy ends when the agent restarts, unless the new operator key signs one";
   }
   if (!newest_.encoding) return;
-  if (apply_newest_policy() || update_adoptions()) return;
+  for (const auto& [name, adoption] : settings_.state.adoptions) {
+    if (services_.is_running(name)) running_times_[name] = current_time;
+  }
+  if (apply_newest_policy() || apply_missed_policy() || update_adoptions()) return;
   if (!is_saved_ || (phase_ == Phase::Waiting && current_time >= save_time_)) save_state();
   probe_next_unit();
   TimePoint review_time = overlay::kNever;
   if (phase_ == Phase::Waiting) review_time = std::min(due_time_, save_time_);
   if (phase_ == Phase::Refused) review_time = due_time_;
+  if (!settings_.state.adoptions.empty())
+    review_time = std::min(review_time, current_time + kProbeInterval);
   if (!absence_reasons_.empty() && !probe_)
     review_time = std::min(review_time, std::max(probe_time_, current_time + 1s));
   schedule_call(timer_, review_time, [this] { review_policy(); });
@@ -148,7 +236,7 @@ void HostPolicy::review_policy() {
 
 bool HostPolicy::apply_newest_policy() {
   const TimePoint current_time = get_current_time();
-  if (!context_.config.follows_policy || newest_.id == applied_.id) {
+  if (!context_.config.follows_policy || newest_.id.digest == applied_.id.digest) {
     phase_ = context_.config.follows_policy ? Phase::InForce : Phase::Ignored;
     refusal_.clear();
     return false;
@@ -175,17 +263,33 @@ bool HostPolicy::apply_newest_policy() {
     refusal_.clear();
     return false;
   }
-  Settings settings{*newest_policy_, settings_.state};
-  settings.state.applied_encoding = *newest_.encoding;
-  settings.state.site = host.site;
-  change_settings(std::move(settings), [this, document = newest_](const Result<>& result) {
-    if (!result) return document.id == newest_.id ? refuse_policy(result.error().message) : void();
+  apply_policy(*newest_policy_, *newest_.encoding);
+  return true;
+}
+
+bool HostPolicy::apply_missed_policy() {
+  if (missed_encoding_.empty()) return false;
+  const Bytes encoding = std::exchange(missed_encoding_, {});
+  const Result<Policy> policy = decode_policy(encoding, operator_key_);
+  if (!policy || policy->version <= applied_.id.version || !check_policy(*policy)) return false;
+  apply_policy(*policy, encoding);
+  return true;
+}
+
+void HostPolicy::apply_policy(const Policy& policy, const Bytes& encoding) {
+  Settings settings{policy, settings_.state};
+  settings.state.applied_encoding = encoding;
+  settings.state.site = context_.get_own_host().site;
+  const Document document = make_applied_document(encoding, policy);
+  change_settings(std::move(settings), [this, document](const Result<>& result) {
+    if (!result && document.id.digest == newest_.id.digest) refuse_policy(result.error().message);
+    if (!result) return;
     applied_ = document;
     key_warning_.clear();
     probe_time_ = {};
     context_.events.write_event("policy_applied", {{"policy_version", document.id.version}});
+    services_.announce_documents();
   });
-  return true;
 }
 
 void HostPolicy::refuse_policy(const std::string& reason) {
@@ -210,6 +314,12 @@ bool HostPolicy::update_adoptions() {
   });
   for (auto& [name, adoption] : state.adoptions)
     adoption.has_recorded_build |= services_.has_recorded_build(name);
+  // A unit that has a table stays attached when the table is removed.
+  for (const auto& [name, unit] : units) {
+    const ServiceConfig* const table = find_unit_table(services_.get_file_config(), unit);
+    if (table != nullptr && services_.has_recorded_build(table->name))
+      state.adoptions[name] = {unit, true};
+  }
   const auto is_absent = [&](const std::string& name) {
     return units.contains(name) && !get_service_config(context_.config, name);
   };
@@ -293,9 +403,14 @@ void HostPolicy::save_state() {
   is_saved_ = true;
   save_time_ = current_time + kSaveInterval;
   ++pending_save_count_;
+  const Path path = get_policy_state_path(context_.config);
   context_.submit_write(
       "the policy",
-      [path = get_policy_state_path(context_.config), content = encode_policy_state(state)] {
+      [path, backup_path = get_backup_path(context_.config, path),
+       content = encode_policy_state(state)] {
+        // The directory of key_file may be read-only.
+        if (std::error_code error; !write_file_atomically(backup_path, content))
+          std::filesystem::remove(backup_path, error);
         return write_file_atomically(path, content);
       },
       [this, version = applied_.id.version,

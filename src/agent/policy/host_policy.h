@@ -7,7 +7,7 @@
 namespace tocsin {
 
 // The newest policy that this host has seen, and the one in force (docs/policy.md). Both are in
-// DATA/policy. Not thread-safe.
+// DATA/policy and its backup. Not thread-safe.
 //
 // The newest one comes into force when its stage's delay has passed and the services accept it.
 // Its units are adopted afterwards, one at a time, and looked for again while they do not run.
@@ -23,8 +23,10 @@ class HostPolicy {
     std::function<bool(const std::string& name)> is_running;
     // Makes the loader read the saved policy, after which an older one grants nothing.
     std::function<void()> notify_loader;
+    std::function<void()> announce_documents;
   };
   struct Document {
+    // For the policy in force, `revision` is the delay of this host's stage, in milliseconds.
     overlay::DocumentId id;
     overlay::SharedBytes encoding;
   };
@@ -39,6 +41,10 @@ class HostPolicy {
   void schedule_review();
   // Takes untrusted bytes. Fails unless the operator has signed them and they are the newest.
   [[nodiscard]] Result<> offer_policy(const Bytes& encoding);
+  // A host that has missed a version takes it from a peer that has it in force, unless the peer's
+  // stage has a shorter delay. `id` is what the peer announces.
+  [[nodiscard]] bool needs_applied_policy(const overlay::DocumentId& id) const;
+  [[nodiscard]] Result<> offer_applied_policy(const overlay::DocumentId& id, const Bytes& encoding);
   // Fails if this host's services could not take the policy. It changes nothing.
   [[nodiscard]] Result<> check_policy(const Policy& policy) const;
   // `handler` runs once the newest policy has been reviewed and saved.
@@ -61,9 +67,13 @@ class HostPolicy {
     PolicyState state;
   };
 
+  [[nodiscard]] Document make_applied_document(const Bytes& encoding, const Policy& policy) const;
   void set_newest_policy(const Bytes& encoding, std::uint64_t version);
   void review_policy();
-  // These two return whether they have started a change of the settings.
+  [[nodiscard]] bool has_run_recently(const std::string& name) const;
+  void apply_policy(const Policy& policy, const Bytes& encoding);
+  // These three return whether they have started a change of the settings.
+  bool apply_missed_policy();
   bool apply_newest_policy();
   bool update_adoptions();
   void probe_next_unit();
@@ -81,6 +91,12 @@ class HostPolicy {
   Document applied_;
   Document newest_;
   Result<Policy> newest_policy_;
+  std::uint64_t previous_version_ = 0;  // The newest one before newest_.
+  Bytes missed_encoding_;               // From a peer, until it is reviewed.
+  // By version: the shortest announced delay that makes a peer's policy apply here.
+  std::map<std::uint64_t, std::uint64_t> required_delays_ms_;
+  TimePoint start_time_;
+  std::map<std::string, TimePoint> running_times_;  // When each adopted service was last seen.
   TimePoint arrival_time_;
   TimePoint due_time_;
   Phase phase_ = Phase::None;

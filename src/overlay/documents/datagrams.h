@@ -5,7 +5,7 @@
 #include "overlay/documents/document_store.h"
 #include "overlay/protocol/field_codec.h"
 
-// The sealed datagrams that carry documents. Version 0.5.0 counts them as malformed and drops them.
+// The sealed datagrams that carry documents. Versions before 0.7.0 drop them as malformed.
 namespace tocsin::overlay::documents {
 
 inline constexpr std::uint8_t kFirstType = 0x90;
@@ -15,10 +15,12 @@ inline constexpr std::uint32_t kWindowChunkCount = 16;
 struct Announcement {
   DocumentId supplement;
   DocumentId policy;
-  TOCSIN_WIRE_FIELDS(supplement, policy);
+  DocumentId applied_policy;
+  TOCSIN_WIRE_FIELDS(supplement, policy, applied_policy);
 
   [[nodiscard]] const DocumentId& get_id(DocumentKind kind) const {
-    return kind == DocumentKind::Supplement ? supplement : policy;
+    if (kind == DocumentKind::Supplement) return supplement;
+    return kind == DocumentKind::Policy ? policy : applied_policy;
   }
   bool operator==(const Announcement&) const = default;
 };

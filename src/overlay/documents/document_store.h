@@ -10,9 +10,10 @@
 namespace tocsin::overlay {
 
 // Signed documents of which every host needs the newest. The first kAnnouncedKindCount spread by
-// themselves, and a joining host fetches the others.
-enum class DocumentKind : std::uint8_t { Supplement, Policy, Roster, AppliedPolicy };
-inline constexpr std::size_t kAnnouncedKindCount = 2;
+// themselves, and a joining host fetches all. Hosts differ in their AppliedPolicy during a
+// roll-out.
+enum class DocumentKind : std::uint8_t { Supplement, Policy, AppliedPolicy, Roster };
+inline constexpr std::size_t kAnnouncedKindCount = 3;
 inline constexpr std::size_t kDocumentKindCount = 4;
 
 inline constexpr std::size_t kMaxDocumentBytes = std::size_t{32} << 20;
@@ -47,8 +48,8 @@ class DocumentStore {
   [[nodiscard]] virtual SharedBytes find_delta(DocumentKind kind, const DocumentId& base) = 0;
 
   [[nodiscard]] virtual bool needs_document(DocumentKind kind, const DocumentId& id) = 0;
-  // Offers untrusted bytes. Returns whether they have replaced the newest document.
-  virtual bool offer_update(DocumentKind kind, Bytes update) = 0;
+  // Offers untrusted bytes from a host that has announced `id`. Returns whether they were of use.
+  virtual bool offer_update(DocumentKind kind, const DocumentId& id, Bytes update) = 0;
 
   // A host that was away finds more changes in a supplement than the issuer may make at once. It
   // adopts them when so many witnesses have done so that one is honest.

@@ -58,8 +58,7 @@ void Fetcher::handle_chunk(HostIndex sender, const Chunk& chunk) {
       download.request_count = 0;
       return send_request(sender, download);
     case UpdateAssembler::Progress::Complete:
-      return finish_download(sender, kind,
-                             downloads_.extract(entry).mapped().assembler.take_update());
+      return finish_download(sender, kind, std::move(downloads_.extract(entry).mapped()));
     case UpdateAssembler::Progress::Refused:
       downloads_.erase(entry);
       return suspend_sender(sender);
@@ -119,8 +118,9 @@ void Fetcher::send_request(HostIndex host, Download& download) {
   send_datagram(host, download.assembler.make_request());
 }
 
-void Fetcher::finish_download(HostIndex host, DocumentKind kind, Bytes update) {
-  if (!store_.offer_update(kind, std::move(update))) return suspend_sender(host);
+void Fetcher::finish_download(HostIndex host, DocumentKind kind, Download download) {
+  if (!store_.offer_update(kind, download.announced_id, download.assembler.take_update()))
+    return suspend_sender(host);
   // A delta for the previous document is useless now.
   std::erase_if(downloads_, [&](const auto& entry) {
     return entry.first.second == kind &&

@@ -33,7 +33,7 @@ class Fetcher : public Role {
   void start_local_download(DocumentKind kind);
   void start_download(HostIndex host, DocumentKind kind, const DocumentId& announced_id);
   void send_request(HostIndex host, Download& download);
-  void finish_download(HostIndex host, DocumentKind kind, Bytes update);
+  void finish_download(HostIndex host, DocumentKind kind, Download download);
   void suspend_sender(HostIndex host);
   void enforce_memory_limit();
 
@@ -41,7 +41,8 @@ class Fetcher : public Role {
   std::map<Key, Download> downloads_;
   std::map<Key, DocumentId> local_sources_;
   std::map<HostId, TimePoint> suspension_end_times_;
-  std::array<TimePoint, kAnnouncedKindCount> next_local_times_{kDistantPast, kDistantPast};
+  std::array<TimePoint, kAnnouncedKindCount> next_local_times_{kDistantPast, kDistantPast,
+                                                               kDistantPast};
   RateLimiter shared_budget_;
   TimePoint next_update_time_ = kDistantPast;
 };

@@ -27,13 +27,17 @@ constexpr std::size_t kMaxDrawCount = std::size_t{1} << 17;
 void Publisher::announce_changes(bool is_origin) {
   const Announcement previous =
       std::exchange(announcement_, {store_.get_document_id(DocumentKind::Supplement),
-                                    store_.get_document_id(DocumentKind::Policy)});
+                                    store_.get_document_id(DocumentKind::Policy),
+                                    store_.get_document_id(DocumentKind::AppliedPolicy)});
   if (announcement_ == previous || announcement_ == Announcement()) return;
   for (const auto& peer : context_.peers) {
     if (!peer->is_remote && peer->interest == Interest::Flood)
       send_datagram(peer->index, announcement_);
   }
-  for (const DocumentKind kind : kAnnouncedKinds) {
+  // Each host applies a policy at its own time, which is no news for other sites.
+  if (announcement_.supplement == previous.supplement && announcement_.policy == previous.policy)
+    return;
+  for (const DocumentKind kind : {DocumentKind::Supplement, DocumentKind::Policy}) {
     if (announcement_.get_id(kind) == previous.get_id(kind) ||
         store_.find_delta(kind, previous.get_id(kind)))
       continue;

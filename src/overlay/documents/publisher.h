@@ -48,7 +48,8 @@ class Publisher : public Role {
   std::vector<TimePoint> burst_times_;
   TimePoint burst_start_time_ = kNever;
   TimePoint earliest_burst_time_ = kDistantPast;
-  std::array<TimePoint, kAnnouncedKindCount> urgency_end_times_{kDistantPast, kDistantPast};
+  std::array<TimePoint, kAnnouncedKindCount> urgency_end_times_{kDistantPast, kDistantPast,
+                                                                kDistantPast};
   TimePoint local_time_ = kNever;
   TimePoint remote_time_ = kNever;
 };

@@ -7,7 +7,8 @@
 
 namespace tocsin::overlay::documents {
 
-inline constexpr std::array kAnnouncedKinds{DocumentKind::Supplement, DocumentKind::Policy};
+inline constexpr std::array kAnnouncedKinds{DocumentKind::Supplement, DocumentKind::Policy,
+                                            DocumentKind::AppliedPolicy};
 
 // A part of the DocumentExchange. It names hosts by HostId, because indexes shift with each
 // revision of the roster.
