@@ -5,6 +5,7 @@ import os
 import shutil
 import signal
 import struct
+import time
 
 import pytest
 
@@ -94,6 +95,20 @@ def test_host_that_knows_only_the_stopped_issuer_gets_a_lease(create_fleet):
     fleet.issuer.stop()
     fleet.start_host(host)
     assert list_names(host) == {"first", *"abcde"}
+
+
+def test_only_witness_awaits_the_other_sites_before_it_attests(create_fleet):
+    fleet = create_fleet()
+    host = fleet.join_host(fleet.create_token(), "local")
+    fleet.join_host(fleet.create_token("--site", "Leeds"), "remote")
+    fleet.wait_for_names({"first", "local", "remote"})
+    for member in (host, fleet.issuer):
+        member.stop(signal.SIGTERM)
+    host.start()
+    start_time = time.monotonic()
+    fleet.issuer.start()
+    host.wait_until_serving()
+    assert time.monotonic() - start_time >= 1.25  # The reply timeout of docs/lease.md.
 
 
 def test_operator_signs_the_next_roster_although_two_hosts_share_an_address(create_fleet):

@@ -29,6 +29,7 @@ class CatchUpMonitor {
                                                    ServiceMask services) {
     return wan_.catch_up_with(witness, alert_digest, services);
   }
+  [[nodiscard]] TimePoint get_repair_time() const { return wan_.reconciler.get_repair_time(); }
   void report_pending_timeout() { wan_.reconciler.report_pending_timeout(); }
   void set_fleet_closed(bool is_closed) { wan_.reconciler.set_fleet_closed(is_closed); }
   // This host has proved a bug of a running build for the first time.

@@ -34,6 +34,23 @@ void Lease::start(Duration delay) {
   restart_committees();
   close_lease();
   context_.lease_close_time += delay;
+  const auto is_own_committee = [this](const WitnessTable::CommitteeView& committee) {
+    const WitnessEntry* const entry = state_.table.find_own_entry();
+    return committee.witness_count == 1 && entry != nullptr &&
+           (entry->committee_mask & committee.mask) != 0;
+  };
+  if (membership_->get_revision() > 1 && membership_->get_site_count() > 1 &&
+      std::ranges::any_of(state_.table.get_committees(), is_own_committee))
+    repair_start_time_ = get_time();
+}
+
+bool Lease::awaits_first_repair() {
+  if (repair_start_time_ &&
+      get_time() >=
+          std::min(std::max(*repair_start_time_, catch_up_.get_repair_time()) + wan::kReplyTimeout,
+                   *repair_start_time_ + kMinorityShare))
+    repair_start_time_.reset();
+  return repair_start_time_.has_value();
 }
 
 // Hosts that join are not counted, so most revisions of a roster change nothing but the indexes.
@@ -220,7 +237,7 @@ void Lease::dispatch_datagram(HostIndex sender, Datagram& datagram) {
   } else if (const auto* reply = std::get_if<StatementReply>(&datagram)) {
     relay_.handle_reply(*reply);
   } else if (const auto* request = std::get_if<StatementRequest>(&datagram)) {
-    if (witness_.admit_request(sender, *request)) {
+    if (!awaits_first_repair() && witness_.admit_request(sender, *request)) {
       witness_.send_statement(sender, *request, catch_up_.get_alert_digest(),
                               catch_up_.has_backlog());
     }
@@ -268,6 +285,7 @@ void Lease::detect_lapse() {
 }
 
 void Lease::try_open_gates() {
+  if (awaits_first_repair()) return;
   update_attestations();
   const auto has_margin = [this] {
     return state_.table.compute_deadline() >= get_time() + kMinOpeningRemainder;

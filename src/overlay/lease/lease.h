@@ -47,6 +47,9 @@ class Lease : public Component {
   void restart_catch_up();
   // True unless the lease and every service are open.
   [[nodiscard]] bool has_closed_gate() const;
+  // The only witness of a joined fleet has no other to catch up with. So after its start it
+  // neither opens nor attests before it has repaired its alerts from the other sites.
+  [[nodiscard]] bool awaits_first_repair();
   void try_open_gates();
   void update_attestations();
   // The opening rule. `service` is null on a host that has none.
@@ -71,7 +74,8 @@ class Lease : public Component {
   CommitteeElection election_{state_};
   FleetPoll fleet_poll_{context_, state_, catch_up_};
 
-  TimePoint deadline_;  // The guard's.
+  TimePoint deadline_;                          // The guard's.
+  std::optional<TimePoint> repair_start_time_;  // Set until the first repair has ended.
   TimePoint tick_time_;
   Duration max_tick_delay_{};
   TimePoint max_tick_delay_time_ = kDistantPast;

@@ -185,6 +185,7 @@ void Reconciler::run_repair(HostIndex host, Goal& goal) {
                                                         kSiteRepairInterval, kRepairBurstCount)
                           : site_repair_budget_.try_take_tokens(get_time()))) {
     send_request(host, goal, kMaxEncodedAlertBytes);
+    repair_time_ = get_time();
     schedule_run(goal.next_request_time);
   } else {
     goal.expiry_time = goal.next_request_time =

@@ -39,6 +39,8 @@ class Reconciler : public Component {
   }
   // Until when the witnesses' deliveries to any host of this site justify waiting for more.
   [[nodiscard]] TimePoint get_extension_time() const;
+  // When repair last requested something.
+  [[nodiscard]] TimePoint get_repair_time() const { return repair_time_; }
   // Call every 50 ms while a gate will open without the witnesses that do not answer. Unanswered
   // requests are then repeated at once, against packet loss.
   void report_pending_timeout() { timeout_report_time_ = get_time(); }
@@ -97,6 +99,7 @@ class Reconciler : public Component {
   TokenBucket<16, 100> site_repair_budget_;
   std::uint64_t relayed_head_ = 0;
   TimePoint relay_time_ = kDistantPast;  // When repair first saw that head.
+  TimePoint repair_time_ = kDistantPast;
   TimePoint notice_time_ = kDistantPast;
   TimePoint extension_time_ = kDistantPast;
   TimePoint timeout_report_time_ = kDistantPast;
