@@ -168,6 +168,10 @@ static __noinline int enforce_policy(const struct Service* service, struct __sk_
   struct ServiceCounters* counters = &service->control->counters;
   const enum Admission admission = admit_packet(service, skb, packet);
   const int has_verdict = has_guard_verdict(service, skb);
+  if (has_verdict && packet->protocol == kIpProtocolUdp) {
+    const __u64 cookie = bpf_get_socket_cookie(skb);
+    service->control->receiver_cookies[bound_index(cookie, kReceiverCookieCount)] = cookie;
+  }
   if (is_denied(service, skb, packet)) {
     __sync_fetch_and_add(&counters->denied_count, 1);
     return 0;

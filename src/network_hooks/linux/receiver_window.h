@@ -7,7 +7,7 @@
 #include "platform/linux/network/socket_status.h"
 #include "platform/socket_queues.h"
 
-// How much released input a socket can take. Half of its capacity stays free for the input that
+// How much released input a socket can take. A part of its capacity stays free for the input that
 // passes in the kernel meanwhile.
 namespace tocsin {
 
@@ -50,6 +50,13 @@ class DatagramWindow {
 // it counts until its handshake has ended or has timed out.
 class ConnectionWindow {
  public:
+  // Of the backlog. The values are the divisors.
+  enum class Share : std::uint8_t {
+    Whole = 1,    // No SYN passes in the kernel.
+    Half = 2,     // Some may.
+    Quarter = 4,  // For a SYN whose client has probably given up.
+  };
+
   static constexpr Duration kHandshakeTimeout = std::chrono::milliseconds(500);
 
   // request_number is that of the SYN's verdict.
@@ -83,8 +90,10 @@ class ConnectionWindow {
     });
   }
 
-  [[nodiscard]] bool has_capacity(const SocketStatus& listener) const {
-    return 2 * (listener.used_capacity + handshakes_.size()) < listener.capacity;
+  // With more handshakes than its backlog, a listener would answer with SYN cookies.
+  [[nodiscard]] bool has_capacity(const SocketStatus& listener, Share share) const {
+    const std::size_t used_count = listener.used_capacity + handshakes_.size();
+    return used_count == 0 || static_cast<std::size_t>(share) * used_count + 1 < listener.capacity;
   }
   [[nodiscard]] bool is_empty() const { return handshakes_.empty(); }
   // True for a flood with forged addresses, which a release would take minutes to work off.

@@ -21,6 +21,7 @@ enum {
   kQueueCopyBytes = 65531,  // NFQUEUE truncates a longer packet.
   kPacketTailBytes = 44,    // The longest IPv6 packet has that many more.
   kPacketTailCount = 1024,
+  kReceiverCookieCount = 256,
 };
 
 // After a fault, records go to kSpareRing for this long, unless the guard copies the others sooner.
@@ -170,6 +171,8 @@ struct ServiceControl {
   __s64 ordered_datagram_count;
   __u64 order_deadline_ns;
   __u64 connection_order_deadline_ns;  // Until then new SYNs are queued behind the held ones.
+  // Of the service's sockets that have received a datagram from the guard, modulo the count.
+  __u64 receiver_cookies[kReceiverCookieCount];
   struct PacketTail packet_tails[kPacketTailCount];
 };
 

@@ -74,6 +74,12 @@ class TcpSegment {
     update_checksum();
   }
 
+  void append_payload(ByteView payload, std::uint8_t flags) {
+    packet_ += payload;
+    get_header().th_flags = flags;
+    update_checksum();
+  }
+
   // Cuts the packet within its payload, and removes its FIN.
   void truncate(std::size_t packet_bytes) {
     packet_.resize(packet_bytes);

@@ -1,9 +1,11 @@
 #include <linux/sockios.h>
 #include <sys/ioctl.h>
+#include <sys/prctl.h>
 
 #include <thread>
 
 #include "platform/shared_flag.h"
+#include "process_hooks/linux/event_ring.h"
 #include "tests/network_hooks/linux/delayed_link.h"
 #include "tests/network_hooks/linux/kernel_fixture.h"
 
@@ -100,6 +102,18 @@ TEST_F(KernelRelease, paces_connections_by_the_backlog_and_the_handshakes_in_pro
   expect_paced_connections(clients.size());
 }
 
+// The service pauses for longer than the kernel keeps an order by itself.
+TEST_F(KernelRelease, keeps_new_connections_behind_a_long_release) {
+  use_delayed_link();
+  std::vector<TestSocket> clients = connect_held_clients(8);
+  open_gate();
+  while (clients.size() < 30) clients.push_back(connect_client());
+  for (int count = 0; count < 10; ++count) accept_from_guard();
+  const TimePoint end_time = get_current_time() + milliseconds(3500);
+  run_until([&] { return get_current_time() > end_time; });
+  expect_paced_connections(clients.size() - 10);
+}
+
 TEST_F(KernelRelease, paces_connections_at_the_detachment) {
   use_delayed_link();
   const std::vector<TestSocket> clients = connect_held_clients(12);
@@ -109,6 +123,23 @@ TEST_F(KernelRelease, paces_connections_at_the_detachment) {
       "add rule ip link output tcp flags == syn drop'");
   const std::jthread loader([this] { hooks_->detach_service(kServiceId); });
   expect_paced_connections(clients.size());
+}
+
+// In the order of arrival, the abandoned ones would take 80 s.
+TEST_F(KernelRelease, serves_a_waiting_client_before_those_that_have_given_up) {
+  use_delayed_link();
+  run_shell(
+      "nft 'add table ip link; add chain ip link output { type filter hook output priority 0; };"
+      "add rule ip link output tcp flags rst drop'");
+  connect_held_clients(500);
+  TestSocket client = connect_client();
+  const TimePoint start_time = get_current_time();
+  run_until([&] { return get_current_time() > start_time + std::chrono::seconds(4); });
+  open_gate();
+  const TestSocket service = accept_from_guard();
+  // It has not had to overtake them by a retransmission.
+  EXPECT_LT(read_network_counter("OutRsts"), 100U);
+  EXPECT_EQ(read_network_counter("SyncookiesSent"), 0U);
 }
 
 TEST_F(KernelRelease, keeps_one_copy_of_a_retransmitted_packet) {
@@ -123,19 +154,31 @@ TEST_F(KernelRelease, keeps_one_copy_of_a_retransmitted_packet) {
   EXPECT_EQ(connection.service.receive_bytes(5), "held\n");
 }
 
-// The first copies are over a second old at the opening.
+// Each packet's first copy is a second old at the opening.
 TEST_F(KernelRelease, does_not_make_a_client_take_the_closure_for_its_round_trip_time) {
-  start_attached_service();
+  use_delayed_link();
+  TestConnection connection = open_connection();
   close_gate();
+  const Bytes request(12000, 'x');
   const TimePoint start_time = get_current_time();
+  connection.client.send_bytes(request);
   TestSocket client = connect_client();
-  wait_for_counter(&GuardCounters::held_count, 2);
-  const TimePoint retransmission_time = get_current_time();
+  run_until([&] { return read_tcp_info(client).tcpi_retransmits > 0; });
+  const Duration closure_duration = get_current_time() - start_time;
+  wait_for_status([](const auto& status) { return status.waiting_session_count == 2; });
+  const std::uint64_t held_count = get_status().counters.held_count;
+  wait_for_counter(&GuardCounters::held_count, held_count + 1);
+  const TimePoint opening_time = get_current_time();
   open_gate();
-  TestSocket service = accept_from_guard();
-  const auto round_trip_time = std::chrono::microseconds(read_tcp_info(client).tcpi_rtt);
-  EXPECT_LT(round_trip_time,
-            get_current_time() - start_time - (retransmission_time - start_time) / 2);
+  const TestSocket service = accept_from_guard();
+  EXPECT_EQ(connection.service.receive_bytes(request.size()), request);
+  run_until([&] { return read_tcp_info(connection.client).tcpi_unacked == 0; });
+  // One sample changes the smoothed value by an eighth.
+  const Duration release_duration = get_current_time() - opening_time;
+  for (const TestSocket* socket : {&client, &connection.client}) {
+    EXPECT_LT(std::chrono::microseconds(read_tcp_info(*socket).tcpi_rtt),
+              release_duration + closure_duration / 8);
+  }
 }
 
 TEST_F(KernelRelease, delivers_a_segment_whose_acknowledgement_has_become_old) {
@@ -235,6 +278,52 @@ TEST_F(KernelRelease, paces_each_socket_by_its_own_buffer) {
   expect_paced_datagrams(sockets, clients);
 }
 
+TEST_F(KernelRelease, paces_broadcasts_by_the_services_socket_and_not_another_programs) {
+  use_udp();
+  const auto open_shared_socket = [] {
+    const SocketAddress address = *to_socket_address({"0.0.0.0", kPort + 1});
+    FileDescriptor socket = open_socket(Protocol::Udp, address);
+    const int is_enabled = 1;
+    setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(int));
+    set_receive_buffer(socket.get(), 8192);
+    EXPECT_EQ(bind(socket.get(), address.data(), address.size()), 0);
+    return socket;
+  };
+  std::vector<FileDescriptor> sockets;
+  sockets.push_back(run_in_cgroup(attachment_.cgroup_directory, open_shared_socket));
+  service_process_ = hold_socket(sockets.front());
+  const FileDescriptor unread_socket = open_shared_socket();
+  attach_service();
+  const SocketAddress destination = *to_socket_address({"127.255.255.255", kPort + 1});
+  FileDescriptor sender = open_socket(Protocol::Udp, destination);
+  const int is_enabled = 1;
+  setsockopt(sender.get(), SOL_SOCKET, SO_BROADCAST, &is_enabled, sizeof(int));
+  ASSERT_EQ(connect(sender.get(), destination.data(), destination.size()), 0);
+  std::vector<TestSocket> clients;
+  clients.emplace_back(io_context_, std::move(sender));
+  expect_paced_datagrams(sockets, clients);
+}
+
+TEST_F(KernelRelease, paces_a_detachment_although_another_socket_is_never_read) {
+  use_udp();
+  start_attached_service();
+  const FileDescriptor unread_socket = std::move(service_socket_);
+  const std::optional<ChildProcess> first_process = std::move(service_process_);
+  set_receive_buffer(unread_socket.get(), 1);
+  connect_client().send_bytes(Bytes(2000, 'x'));
+  settings_.listen.port = kPort + 1;
+  start_service();
+  set_receive_buffer(service_socket_.get(), 8192);
+  close_gate();
+  TestSocket client = connect_client();
+  constexpr int kCount = 100;
+  for (int number = 0; number < kCount; ++number) client.send_bytes(std::to_string(number));
+  wait_for_counter(&GuardCounters::held_count, kCount);
+  const std::jthread loader([this] { hooks_->detach_service(kServiceId); });
+  for (int number = 0; number < kCount; ++number)
+    ASSERT_EQ(receive_datagram(), std::to_string(number));
+}
+
 TEST_F(KernelRelease, keeps_released_datagrams_while_the_service_restarts) {
   use_udp();
   start_attached_service();
@@ -267,6 +356,8 @@ TEST_F(KernelRelease, serves_an_exempt_client_while_held_input_fills_the_quota) 
   connect_client("127.0.0.2").send_bytes("request");
   EXPECT_EQ(receive_datagram(), "request");
   EXPECT_GT(get_status().counters.dropped_datagram_count, 0U);
+  EXPECT_THAT(get_status().screening_warnings,
+              testing::Contains(testing::HasSubstr("memory limit")));
 }
 
 TEST_F(KernelRelease, screens_the_old_connections_of_a_draining_service_and_holds_new_ones) {
@@ -346,22 +437,36 @@ TEST_F(KernelRelease, resets_a_blocked_connection_only_after_the_earlier_reply) 
   EXPECT_TRUE(received == reply + "<reset>") << "received_bytes=" << received.size();
 }
 
-// The test keeps the listener, as a process does whose memory is being freed.
+// The server's crash handler does not end, so its listener stays open.
 TEST_F(KernelRelease, holds_new_connections_while_a_crashed_server_still_has_its_listener) {
   start_attached_service();
-  const FileDescriptor servers(bpf_obj_get((testbed_.pin_directory_ / "service_servers").c_str()));
-  const auto set_server = [&](const ServerRecord& record) {
-    ASSERT_EQ(bpf_map_update_elem(servers.get(), &kServiceId, &record, BPF_ANY), 0);
-  };
-  crash_process();
-  set_server({1, to_kernel_time(get_current_time())});
+  guard_->set_checked_start(settings_.name, TimePoint::max(), /*needs_no_backend=*/false);
+  const auto ring = require_value(
+      EventRing::create(testbed_.pin_directory_, kServiceId, [](const ProcessEvent&) {}));
+  const pid_t server_id = run_in_cgroup(attachment_.cgroup_directory, [] {
+    const pid_t process_id = fork();
+    if (process_id != 0) return process_id;
+    struct sigaction action {};
+    action.sa_sigaction = [](int, siginfo_t*, void*) { kill(getpid(), SIGSTOP); };
+    action.sa_flags = static_cast<int>(SA_SIGINFO | SA_RESETHAND);
+    sigaction(SIGABRT, &action, nullptr);
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    kill(getpid(), SIGSTOP);
+    kill(getpid(), SIGABRT);
+    _exit(1);
+  });
+  waitpid(server_id, nullptr, WUNTRACED);
+  ring->set_server(server_id);
+  kill(server_id, SIGCONT);
+  waitpid(server_id, nullptr, WUNTRACED);
   TestSocket client = connect_client();
-  // The client's retransmission comes after a second.
-  run_until([&] { return count_queued_packets() >= 2 || has_service_input(); });
-  ASSERT_FALSE(has_service_input());
+  run_until([&] { return read_tcp_info(client).tcpi_retransmits > 0 || has_service_input(); });
+  EXPECT_FALSE(has_service_input());
+  kill(server_id, SIGKILL);
+  waitpid(server_id, nullptr, 0);
   stop_service();
   start_service();
-  set_server({2});
+  ring->set_server(service_process_.value().get_pid());
   report_service_start();
   TestConnection{std::move(client), accept_from_guard()}.exchange_messages();
 }

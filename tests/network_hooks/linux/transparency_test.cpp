@@ -137,8 +137,9 @@ INSTANTIATE_TEST_SUITE_P(Seeds, KernelTransparency,
 TEST_P(KernelTransparency, delivers_the_same_input_as_to_a_bare_service_across_closures) {
   const auto [seed, has_filter] = GetParam();
   settings_.listen.address = "0.0.0.0";
-  start_attached_service();
   FileDescriptor datagram_socket = open_service_socket(Protocol::Udp, settings_.listen);
+  const ChildProcess datagram_process = hold_socket(datagram_socket);
+  start_attached_service();
   guard_->set_backend(
       settings_.name, settings_.listen, nullptr,
       {{"0.0.0.0", settings_.listen, Protocol::Tcp}, {"0.0.0.0", settings_.listen, Protocol::Udp}});

@@ -19,6 +19,10 @@ class ConnectionRequests {
     }
   }
 
+  void erase_request(const FlowKey& flow) {
+    if (const auto entry = positions_.extract(flow)) packets_.erase(entry.mapped());
+  }
+
   // Requires a request.
   [[nodiscard]] QueuedPacket take_first() {
     positions_.erase(packets_.front().get_header().flow);

@@ -17,6 +17,7 @@ constexpr Duration kMaxRelayDelay = seconds(1);
 constexpr Duration kDatagramOrderTimeout = seconds(10);
 constexpr Duration kConnectionOrderTimeout = seconds(2);
 constexpr std::size_t kOrderedDatagramBytes = 4096;  // An Ethernet frame, with its overhead.
+constexpr std::size_t kMinOrderedCount = 256;
 // A socket can close this long before the agent reports the end of the service.
 constexpr Duration kStopReportDelay = seconds(1);
 // The first request of a released connection follows within this time, and has waited too.
@@ -26,14 +27,27 @@ constexpr Duration kFirstRequestDelay = seconds(1);
 
 const QueuedPacket* DeliveryQueue::Receiver::find_first_packet() const {
   if (!datagrams.empty()) return &datagrams.front();
-  return requests.get_packets().empty() ? nullptr : &requests.get_packets().front();
+  const auto& packets =
+      (requests.get_packets().empty() ? abandoned_requests : requests).get_packets();
+  return packets.empty() ? nullptr : &packets.front();
 }
 
 QueuedPacket DeliveryQueue::Receiver::take_first_packet() {
-  if (datagrams.empty()) return requests.take_first();
+  if (datagrams.empty())
+    return (requests.get_packets().empty() ? abandoned_requests : requests).take_first();
   QueuedPacket packet = std::move(datagrams.front());
   datagrams.pop_front();
   return packet;
+}
+
+bool DeliveryQueue::Receiver::continue_release() {
+  const std::size_t packet_count = datagrams.size() + requests.get_packets().size();
+  if (packet_count == 0) return false;
+  if (find_first_packet()->was_held())
+    max_ordered_count =
+        std::max(max_ordered_count.value_or(0), 2 * packet_count + kMinOrderedCount);
+  if (packet_count > max_ordered_count) max_ordered_count.reset();
+  return max_ordered_count.has_value();
 }
 
 DeliveryQueue::DeliveryQueue(ServiceContext& service, RelayClient& relay, ServiceControl& control,
@@ -52,9 +66,31 @@ DeliveryQueue::~DeliveryQueue() {
   }
 }
 
+// Every socket on the port gets a broadcast, so the look-up can return another program's.
+std::optional<SocketStatus> DeliveryQueue::find_receiver(const QueuedPacket& packet) const {
+  const auto is_own = [this](const SocketStatus& socket) {
+    return load_shared(control_.receiver_cookies[socket.cookie % kReceiverCookieCount]) ==
+           socket.cookie;
+  };
+  const std::optional<SocketStatus> found = relay_.query_receiver(packet);
+  if (!found || packet.get_protocol() != Protocol::Udp || is_own(*found)) return found;
+  std::vector<SocketStatus> sockets =
+      list_receivers(relay_.get_diagnostics_socket(packet.get_location()), Protocol::Udp,
+                     found->port, /*has_handshakes=*/false);
+  const auto has_same_cgroup = [&](const SocketStatus& socket) {
+    return socket.cgroup_id == found->cgroup_id;
+  };
+  if (std::ranges::all_of(sockets, has_same_cgroup)) return found;
+  std::erase_if(sockets, std::not_fn(is_own));
+  if (std::ranges::any_of(sockets, has_same_cgroup)) return found;
+  // A window for one datagram, whose delivery shows the service's socket.
+  if (sockets.empty()) return SocketStatus{.cookie = found->cookie};
+  return std::ranges::max(sockets, {}, &SocketStatus::used_capacity);
+}
+
 void DeliveryQueue::add_packet(QueuedPacket packet) {
   packet.approve(service_.screening_generation);
-  const std::optional<SocketStatus> socket = relay_.query_receiver(packet);
+  const std::optional<SocketStatus> socket = find_receiver(packet);
   insert_packet(std::move(packet), socket);
 }
 
@@ -63,9 +99,10 @@ void DeliveryQueue::insert_packet(QueuedPacket packet, const std::optional<Socke
   Receiver& receiver = receivers_[{location.namespace_cookie, packet.get_protocol(),
                                    location.flow.service_port, socket ? socket->cookie : 0}];
   if (receiver.find_first_packet() == nullptr) timer_.start();
-  if (packet.get_protocol() == Protocol::Tcp)
-    return receiver.requests.add_request(std::move(packet));
-  insert_by_arrival(receiver.datagrams, std::move(packet));
+  if (packet.get_protocol() == Protocol::Udp)
+    return insert_by_arrival(receiver.datagrams, std::move(packet));
+  receiver.abandoned_requests.erase_request(location.flow);
+  receiver.requests.add_request(std::move(packet));
 }
 
 void DeliveryQueue::start_ordering(Protocol protocol) {
@@ -120,10 +157,12 @@ const QueuedPacket* DeliveryQueue::find_valid_packet(Receiver& receiver, TimePoi
   while (const QueuedPacket* packet = receiver.find_first_packet()) {
     const bool is_datagram = packet->get_protocol() == Protocol::Udp;
     if (packet->is_expired(service_.settings, current_time)) {
-      receiver.take_first_packet().expire(service_.counters);
+      receiver.take_first_packet().expire();
     } else if (handlers_.must_hold(*packet) ||
                (is_datagram && !packet->is_approved_in(service_.screening_generation))) {
       handlers_.on_revocation(receiver.take_first_packet());
+    } else if (!receiver.requests.get_packets().empty() && packet->is_abandoned(current_time)) {
+      receiver.abandoned_requests.add_request(receiver.requests.take_first());
     } else {
       return packet;
     }
@@ -143,12 +182,12 @@ void DeliveryQueue::deliver_burst(const Key& key, Receiver& receiver, TimePoint 
   // Before the query, so that a datagram that arrives meanwhile is counted.
   const std::size_t pending_bytes =
       protocol == Protocol::Udp ? relay_.estimate_pending_bytes(port) : 0;
-  std::optional<SocketStatus> socket = relay_.query_receiver(*packet);
+  std::optional<SocketStatus> socket = find_receiver(*packet);
   // After a restart the packets move to the queues of the new sockets.
   while (socket && socket->cookie != socket_cookie) {
     insert_packet(receiver.take_first_packet(), socket);
     if ((packet = find_valid_packet(receiver, current_time)) == nullptr) return;
-    socket = relay_.query_receiver(*packet);
+    socket = find_receiver(*packet);
   }
   if (!socket) {
     if (!receiver.absence_time) receiver.absence_time = current_time;
@@ -160,46 +199,54 @@ void DeliveryQueue::deliver_burst(const Key& key, Receiver& receiver, TimePoint 
     return timer_.start();
   }
   receiver.absence_time.reset();
-  // Retransmissions that overtook the queue would exceed those limits.
-  if (protocol == Protocol::Tcp && accept_limiter_.has_limit() && packet->was_held())
-    start_ordering(Protocol::Tcp);
-  DatagramWindow datagram_window(*socket, pending_bytes);
-  for (; packet != nullptr; packet = find_valid_packet(receiver, current_time)) {
-    if (protocol == Protocol::Udp ? !datagram_window.reserve_capacity(packet->get_header())
-                                  : !receiver.connection_window.has_capacity(*socket) ||
-                                        !accept_limiter_.has_capacity(relay_, current_time))
-      return;
-    accept_first_packet(receiver, current_time);
-  }
+  protocol == Protocol::Udp
+      ? deliver_datagrams(receiver, DatagramWindow(*socket, pending_bytes), current_time)
+      : deliver_connections(receiver, *socket, current_time);
 }
 
-void DeliveryQueue::accept_first_packet(Receiver& receiver, TimePoint current_time) {
-  QueuedPacket packet = receiver.take_first_packet();
-  const bool was_held = packet.was_held();
-  if (packet.get_protocol() == Protocol::Udp) {
-    packet.accept();
-    if (!was_held) return;
-    burst_time_ = current_time;
-    burst_number_ = relay_.get_last_request_number();
-    return store_shared(control_.order_deadline_ns,
-                        to_kernel_time(current_time + kDatagramOrderTimeout));
+void DeliveryQueue::deliver_datagrams(Receiver& receiver, DatagramWindow window,
+                                      TimePoint current_time) {
+  const bool is_release = receiver.continue_release();
+  const std::uint32_t previous_number = relay_.get_last_request_number();
+  while (const QueuedPacket* packet = find_valid_packet(receiver, current_time)) {
+    if (!window.reserve_capacity(packet->get_header())) break;
+    receiver.take_first_packet().accept();
   }
-  const FlowLocation location = packet.get_location();
-  packet.advance_timestamp(current_time);
-  packet.accept();
-  receiver.connection_window.add_handshake(location.flow, location.interface_index,
-                                           relay_.get_last_request_number(), current_time);
-  accept_limiter_.add_connection(location, relay_.get_last_request_number(), current_time);
-  if (accept_limiter_.has_limit()) start_ordering(Protocol::Tcp);
-  if (!was_held) return;
-  service_.screening.handle_backlog_release(kFirstRequestDelay);
-  if (!receiver.connection_window.is_mostly_unanswered()) start_ordering(Protocol::Tcp);
+  if (!is_release || relay_.get_last_request_number() == previous_number) return;
+  burst_time_ = current_time;
+  burst_number_ = relay_.get_last_request_number();
+  start_ordering(Protocol::Udp);
+}
+
+void DeliveryQueue::deliver_connections(Receiver& receiver, const SocketStatus& listener,
+                                        TimePoint current_time) {
+  ConnectionWindow& window = receiver.connection_window;
+  const bool is_ordered = receiver.continue_release() && !window.is_mostly_unanswered();
+  if (is_ordered) start_ordering(Protocol::Tcp);
+  while (const QueuedPacket* first_packet = find_valid_packet(receiver, current_time)) {
+    using Share = ConnectionWindow::Share;
+    const bool is_abandoned = first_packet->is_abandoned(current_time);
+    const Share share = is_ordered ? Share::Whole : Share::Half;
+    if (!window.has_capacity(listener, is_abandoned ? Share::Quarter : share) ||
+        !accept_limiter_.has_capacity(relay_, current_time))
+      return;
+    QueuedPacket packet = receiver.take_first_packet();
+    if (packet.was_held() && !is_abandoned)
+      service_.screening.handle_backlog_release(kFirstRequestDelay);
+    const FlowLocation location = packet.get_location();
+    packet.advance_timestamp(current_time);
+    packet.accept();
+    const std::uint32_t request_number = relay_.get_last_request_number();
+    window.add_handshake(location.flow, location.interface_index, request_number, current_time);
+    accept_limiter_.add_connection(location, request_number, current_time);
+  }
 }
 
 void DeliveryQueue::visit_packets(const std::function<void(const QueuedPacket&)>& visitor) const {
   for (const auto& [key, receiver] : receivers_) {
     std::ranges::for_each(receiver.datagrams, visitor);
     std::ranges::for_each(receiver.requests.get_packets(), visitor);
+    std::ranges::for_each(receiver.abandoned_requests.get_packets(), visitor);
   }
 }
 

@@ -43,19 +43,29 @@ class DeliveryQueue {
   struct Receiver {
     std::deque<QueuedPacket> datagrams;  // In the order of arrival.
     ConnectionRequests requests;
+    // They come last, because each may keep a slot until its handshake times out.
+    ConnectionRequests abandoned_requests;
     ConnectionWindow connection_window;
+    // While a release lasts. If new input has made the queue that long, it exceeds what the socket
+    // takes, and the release would never end.
+    std::optional<std::size_t> max_ordered_count;
     std::optional<TimePoint> absence_time;  // Since when the first packet has no socket.
 
     [[nodiscard]] const QueuedPacket* find_first_packet() const;
     [[nodiscard]] QueuedPacket take_first_packet();
+    // Returns whether new input must still follow the queue.
+    [[nodiscard]] bool continue_release();
   };
 
+  [[nodiscard]] std::optional<SocketStatus> find_receiver(const QueuedPacket& packet) const;
   void insert_packet(QueuedPacket packet, const std::optional<SocketStatus>& socket);
   void deliver_packets();
   void deliver_burst(const Key& key, Receiver& receiver, TimePoint current_time);
+  void deliver_datagrams(Receiver& receiver, DatagramWindow window, TimePoint current_time);
+  void deliver_connections(Receiver& receiver, const SocketStatus& listener,
+                           TimePoint current_time);
   // Removes the first packets while they are expired or revoked. Returns the next one, or null.
   [[nodiscard]] const QueuedPacket* find_valid_packet(Receiver& receiver, TimePoint current_time);
-  void accept_first_packet(Receiver& receiver, TimePoint current_time);
   // Returns whether the kernel may still queue input for its order.
   [[nodiscard]] bool end_ordering(std::int64_t ordered_datagram_count);
 
@@ -65,7 +75,7 @@ class DeliveryQueue {
   Handlers handlers_;
   std::map<Key, Receiver> receivers_;
   AcceptLimiter accept_limiter_{control_.accept_limits};
-  TimePoint burst_time_;            // When a held datagram was last accepted.
+  TimePoint burst_time_;            // When a release last accepted a datagram.
   std::uint32_t burst_number_ = 0;  // Of that request.
   EventLoop::Timer timer_;
 };

@@ -35,6 +35,9 @@ std::vector<QueuedPacket> HeldSegments::take_segments(TimePoint current_time) {
       are_all_replaceable_ ? clock_.estimate_timestamp(current_time) : clock_.get_first_timestamp();
   std::vector<QueuedPacket> segments;
   for (auto& [key, packet] : std::exchange(packets_, {})) {
+    // The client retransmits only its first segment. From an acknowledgement of the others alone,
+    // it would take the wait for its round-trip time.
+    if (!segments.empty() && segments.back().append_segment(packet)) continue;
     if (timestamp) packet.set_timestamp(*timestamp);
     segments.push_back(std::move(packet));
   }

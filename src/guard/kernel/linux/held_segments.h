@@ -15,6 +15,7 @@ class HeldSegments {
 
   void add_segment(QueuedPacket packet);
   // Returns them in the order of the stream, with the resets last, and with one timestamp.
+  // Adjacent ones are merged.
   [[nodiscard]] std::vector<QueuedPacket> take_segments(TimePoint current_time);
 
   [[nodiscard]] const QueuedPacket& get_first_segment() const { return packets_.begin()->second; }

@@ -304,6 +304,7 @@ class LinuxKernelPath final : public KernelPath {
 
   void fill_status(GuardServiceStatus& status) const override {
     status.listen_error = relay_.get_error();
+    relay_.get_loss_warnings().append_warnings(service_.settings.name, status.screening_warnings);
     if (attachment_) attachment_->fill_status(status);
   }
 

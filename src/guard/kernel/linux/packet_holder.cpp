@@ -148,7 +148,7 @@ void PacketHolder::drop_expired_input() {
   };
   connections_.take_if(is_expired);
   for (; !datagrams_.empty() && is_expired(datagrams_.front()); datagrams_.pop_front())
-    datagrams_.front().expire(service_.counters);
+    datagrams_.front().expire();
   if (!segments_.empty() || !datagrams_.empty() || !connections_.get_packets().empty())
     start_expiry_timer();
 }

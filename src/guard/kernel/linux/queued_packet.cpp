@@ -9,10 +9,17 @@ namespace {
 
 // After this wait a segment's header may be too old for TCP, so the loader refreshes it.
 constexpr Duration kMinStaleAge = std::chrono::milliseconds(100);
+constexpr Duration kMaxFirstSynInterval = std::chrono::milliseconds(3200);
+// TCP's initial window. The kernel allocates a replacement contiguously, and drops it on a failure.
+constexpr std::size_t kMaxMergedPacketBytes = 15000;
 
 }  // namespace
 
-QueuedPacket::State::~State() { relay.send_verdict(std::move(copy), verdict); }
+QueuedPacket::State::~State() {
+  relay.send_verdict(std::move(copy), verdict);
+  if (verdict != PacketVerdict::Repeat) return;
+  for (QueuedPacket& segment : appended_segments) segment.repeat();
+}
 
 void QueuedPacket::accept() {
   const bool is_stale = get_protocol() == Protocol::Tcp && !is_reset() &&
@@ -31,11 +38,8 @@ bool QueuedPacket::is_expired(const GuardServiceSettings& settings, TimePoint cu
          get_arrival_time() + (is_datagram ? settings.hold_timeout : kSegmentTimeout);
 }
 
-void QueuedPacket::expire(GuardCounters& counters) {
-  if (get_protocol() == Protocol::Udp) {
-    ++counters.hold_timeout_count;
-    ++counters.dropped_datagram_count;
-  }
+void QueuedPacket::expire() {
+  if (get_protocol() == Protocol::Udp) state_->relay.record_lost_datagram(LossCause::HoldTimeout);
   send_verdict(PacketVerdict::Drop);
 }
 
@@ -47,6 +51,24 @@ std::optional<ByteView> QueuedPacket::get_payload() const {
 
 bool QueuedPacket::is_replaceable() const {
   return !state_->copy.bytes.empty() && TcpSegment(state_->copy.bytes).is_replaceable();
+}
+
+bool QueuedPacket::append_segment(QueuedPacket& next) {
+  PacketHeader& header = state_->copy.header;
+  PacketHeader& next_header = next.state_->copy.header;
+  constexpr std::uint8_t kDataFlags = kTcpAck | TH_PUSH;
+  if ((header.tcp_flags | TH_PUSH) != kDataFlags ||
+      (next_header.tcp_flags | TH_PUSH | kTcpFin) != (kDataFlags | kTcpFin) ||
+      next_header.sequence != header.sequence + header.payload_length ||
+      state_->copy.bytes.size() + next_header.payload_length > kMaxMergedPacketBytes ||
+      !is_replaceable() || !next.is_replaceable())
+    return false;
+  header.tcp_flags |= next_header.tcp_flags;
+  TcpSegment(state_->copy.bytes).append_payload(next.get_payload().value(), header.tcp_flags);
+  // The relay's accounting follows the payload.
+  header.payload_length += std::exchange(next_header.payload_length, 0);
+  state_->appended_segments.push_back(std::move(next));
+  return true;
 }
 
 void QueuedPacket::sample_clock(ClientClock& clock) const {
@@ -64,6 +86,8 @@ void QueuedPacket::replace_with(QueuedPacket retransmission) {
   copy.clock = state_->copy.clock;
   sample_clock(copy.clock);
   retransmission.sample_clock(copy.clock);
+  copy.retransmission_duration =
+      state_->copy.retransmission_duration + (copy.arrival_time - get_arrival_time());
   copy.was_held |= was_held();
   *this = std::move(retransmission);
 }
@@ -71,6 +95,12 @@ void QueuedPacket::replace_with(QueuedPacket retransmission) {
 void QueuedPacket::advance_timestamp(TimePoint current_time) {
   if (const auto timestamp = state_->copy.clock.estimate_timestamp(current_time))
     set_timestamp(*timestamp);
+}
+
+// The intervals double, so the next one exceeds the sum of the earlier ones by the first.
+bool QueuedPacket::is_abandoned(TimePoint current_time) const {
+  return current_time >
+         get_arrival_time() + state_->copy.retransmission_duration + kMaxFirstSynInterval;
 }
 
 void insert_by_arrival(std::deque<QueuedPacket>& packets, QueuedPacket packet) {

@@ -3,9 +3,9 @@
 #include <deque>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "common/time.h"
-#include "guard/control/guard_reports.h"
 #include "guard/guard_settings.h"
 #include "guard/kernel/linux/client_clock.h"
 #include "network_hooks/linux/flow_key.h"
@@ -34,7 +34,9 @@ struct PacketCopy {
   bool was_held = false;      // It has waited for the gate or a restart.
   // The value of screening_generation when it was allowed to pass.
   std::optional<std::uint64_t> approval_generation{};
-  ClientClock clock{};  // From the earlier copies of a SYN.
+  // From the earlier copies of a SYN.
+  ClientClock clock{};
+  Duration retransmission_duration{};
 };
 
 enum class PacketVerdict : std::uint8_t { Drop, Accept, AcceptCopy, Repeat };
@@ -55,7 +57,7 @@ class QueuedPacket {
   // Requires get_payload().
   void accept_prefix(std::size_t payload_bytes);
   // Drops it, and counts a datagram as lost.
-  void expire(GuardCounters& counters);
+  void expire();
 
   void mark_held() { state_->copy.was_held = true; }
   // Keeps an earlier approval.
@@ -64,12 +66,17 @@ class QueuedPacket {
   }
   void revoke_approval() { state_->copy.approval_generation.reset(); }
 
-  // These five are for TCP. The last two are for a SYN.
+  // Appends the payload and the FIN of the next segment of the stream, which then gets no verdict
+  // of its own unless this one is repeated. Returns false and changes nothing if they do not fit.
+  [[nodiscard]] bool append_segment(QueuedPacket& next);
+  // These six are for TCP. The last three are for a SYN.
   [[nodiscard]] bool is_replaceable() const;
   void sample_clock(ClientClock& clock) const;
   void set_timestamp(std::uint32_t timestamp);
   void replace_with(QueuedPacket retransmission);
   void advance_timestamp(TimePoint current_time);
+  // Whether the client should have retransmitted it by now, and so has probably given up.
+  [[nodiscard]] bool is_abandoned(TimePoint current_time) const;
 
   [[nodiscard]] bool was_held() const { return state_->copy.was_held; }
   [[nodiscard]] bool has_approval() const { return state_->copy.approval_generation.has_value(); }
@@ -99,6 +106,7 @@ class QueuedPacket {
     RelayClient& relay;
     PacketCopy copy;
     PacketVerdict verdict = PacketVerdict::Drop;
+    std::vector<QueuedPacket> appended_segments{};
   };
 
   void send_verdict(PacketVerdict verdict) {

@@ -159,13 +159,18 @@ void RelayClient::check_copies() {
   const TimePoint expired_time = get_current_time() - service_.settings.hold_timeout;
   std::erase_if(orphaned_datagrams_, [&](const PacketCopy& copy) {
     if (copy.arrival_time > expired_time) return false;
-    ++service_.counters.hold_timeout_count;
-    ++service_.counters.dropped_datagram_count;
+    record_lost_datagram(LossCause::HoldTimeout);
     release_capacity(copy.header);
     return true;
   });
   if (!unconfirmed_datagrams_.empty() || !orphaned_datagrams_.empty())
     copy_timer_.start(kCopyCheckInterval);
+}
+
+void RelayClient::record_lost_datagram(LossCause cause) {
+  if (cause == LossCause::HoldTimeout) ++service_.counters.hold_timeout_count;
+  ++service_.counters.dropped_datagram_count;
+  loss_warnings_.record_loss(cause);
 }
 
 void RelayClient::ping_loader() {
@@ -286,6 +291,7 @@ bool RelayClient::read_queue(std::uint64_t namespace_cookie, Queue& queue,
         handle_failed_verdict(queue, *packet_id);
       }
     } else if (errno == ENOBUFS) {
+      loss_warnings_.record_loss(LossCause::KernelQueue);
       ++service_.counters.queue_overflow_count;
     } else {
       queue.first_tail_number = tail_number;
@@ -310,7 +316,7 @@ void RelayClient::handle_packet(std::uint64_t namespace_cookie, Queue& queue,
   if (!message.header || !reserve_capacity(*message.header)) {
     ++service_.counters.queue_overflow_count;
     if (message.header && message.header->protocol == kIpProtocolUdp)
-      ++service_.counters.dropped_datagram_count;
+      record_lost_datagram(LossCause::MemoryLimit);
     return channel_.add_request({RelayRequest::Type::Drop, 0, namespace_cookie, message.packet_id});
   }
   PacketCopy copy{namespace_cookie, queue.id,     message.packet_id,   message.interface_index,

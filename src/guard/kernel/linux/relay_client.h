@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "guard/kernel/linux/capture_rings.h"
+#include "guard/kernel/linux/loss_warnings.h"
 #include "guard/kernel/linux/queue_message.h"
 #include "guard/kernel/linux/queued_packet.h"
 #include "guard/kernel/linux/relay_channel.h"
@@ -78,6 +79,8 @@ class RelayClient {
   [[nodiscard]] std::size_t get_spare_bytes() const {
     return kMaxQueuedBytes / 2 - std::min(queued_bytes_, kMaxQueuedBytes / 2);
   }
+  void record_lost_datagram(LossCause cause);
+  [[nodiscard]] const LossWarnings& get_loss_warnings() const { return loss_warnings_; }
   // Empty while verdicts reach the kernel.
   [[nodiscard]] std::string get_error() const;
   // Lets get_error notice a loader that has stopped while no packet waits. Rate-limited.
@@ -136,6 +139,7 @@ class RelayClient {
   EventLoop::Timer copy_timer_;
   std::map<MappedAddress, std::size_t> client_bytes_;
   std::size_t queued_bytes_ = 0;
+  LossWarnings loss_warnings_;
   TimePoint next_ping_time_;
   std::string error_ = "the loader has not attached the service";
 };

@@ -21,6 +21,7 @@ SocketStatus parse_status(const nlmsghdr* reply, Protocol protocol) {
   const auto& summary = *static_cast<const inet_diag_msg*>(NLMSG_DATA(reply));
   SocketStatus status{
       .cookie = std::uint64_t{summary.id.idiag_cookie[1]} << 32 | summary.id.idiag_cookie[0],
+      .cgroup_id = read_diagnostics_attribute<std::uint64_t>(reply, INET_DIAG_CGROUP_ID),
       .port = ntohs(summary.id.idiag_sport),
       .is_bound_to_interface = summary.id.idiag_if != 0,
       .has_retransmitted = summary.idiag_retrans != 0,

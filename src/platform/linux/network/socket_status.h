@@ -17,6 +17,7 @@ struct SocketStatus {
 
   Kind kind = Kind::Datagram;
   std::uint64_t cookie = 0;
+  std::uint64_t cgroup_id = 0;
   std::uint16_t port = 0;
   bool is_bound_to_interface = false;
   bool has_retransmitted = false;
