@@ -78,7 +78,7 @@ Each name is that of the original record: `git show 92bf76b4:journal/bug-NAME.md
 
 ## Windows
 
-- `windows-unverified-services`: `ConnectEx` reaches no stub, and `max_scratch_bytes` is not enforced. The record also lists unmonitored child processes, and bursts of held datagrams.
+- `windows-unverified-services`: `ConnectEx` reaches no stub, and `max_scratch_bytes` is not enforced. The record also lists unmonitored child processes.
 - `guard-defeats-service-keepalive`: the service's TCP keepalive has no effect behind the proxy.
 - `windows-edited-file`: after over 48 MiB of a build have changed on disk, new replicas need a restart of the service.
 - `windows-polled-queue`, `windows-unread-input`: a worker is missed if it polls at intervals over 250 ms or only after the start, and a socket that is polled at intervals over 2.5 s.

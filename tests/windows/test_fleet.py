@@ -55,21 +55,20 @@ def test_slow_service_gets_every_held_datagram(cluster):
     host.start()
     wait_for_gate(host, "holding")
     host.wait_for_status(lambda status: status["services"][0]["running"])
-    batch_count, batch_size = 40, 25
-    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as client:
-        client.connect(("127.0.0.1", host.port))
-        for index in range(batch_count):
-            for _ in range(batch_size):
-                client.send(b"W2" + b" " * 900 + b"\n")
-            sent_count = (index + 1) * batch_size
-            wait_until(lambda: host.get_service_status()["guard"]["held_count"] == sent_count)
-        # It is held behind the others, and its reply is the number of requests.
-        client.send(b"#\n")
+    client_count, datagram_count = 40, 25
+    with contextlib.ExitStack() as stack:
+        clients = []
+        while len(clients) < client_count:
+            client = stack.enter_context(socket.socket(socket.AF_INET, socket.SOCK_DGRAM))
+            client.settimeout(TIMEOUT_SECONDS)
+            clients.append(client)
+            for _ in range(datagram_count):
+                client.sendto(b"W2" + b" " * 900 + b"\n", ("127.0.0.1", host.port))
+            wait_until(lambda: host.get_service_status()["guard"]["held_count"] == len(clients))
         linux_peer.start()
-        client.settimeout(TIMEOUT_SECONDS)
-        while (reply := client.recv(16)) == b"0\n":
-            pass
-    assert int(reply) == batch_count * batch_size + 1
+        for client in clients:
+            assert [client.recv(16) for _ in range(datagram_count)] == [b"0\n"] * datagram_count
+    assert exchange(host, b"#\n", "udp") == b"%d\n" % (client_count * datagram_count + 1)
 
 
 def test_fleet_test_and_console_run_on_a_windows_host(cluster):
