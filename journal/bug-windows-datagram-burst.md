@@ -5,6 +5,7 @@
 - **Cause:** The guard paces by `sock_diag`, and Windows has no such view of another process's socket.
 - **Fix:** The monitor can duplicate the service's socket, and ask AFD whether it is empty. It and the guard share two counters for each private port (`ReceiveQueueTable`): the bytes released, and
   that count before the sockets were last seen empty. Their difference stands in for the used buffer, so the pacing code is that of Linux.
+- **Wrong guess:** That AFD's poll suffices. With it alone 988 of 1,000 datagrams arrived on a busy machine, probably because Wine hides a socket's data while a receive is completing. The monitor also asks `FIONREAD`.
 - **Not chosen:**
   - Raising `SO_RCVBUF` at `bind`. The service can lower it again, and an overloaded one would serve megabytes of stale datagrams.
   - Replaying the original gaps between datagrams. A flow that keeps sending never catches up, and any speed-up overflows a service that is over half busy.

@@ -25,6 +25,13 @@ void sleep_on_timer(const FileDescriptor& timer, Duration duration) {
   }
 }
 
+// FIONREAD misses an empty datagram, and Wine's poll misses all while a receive is completing.
+bool has_queued_datagram(const FileDescriptor& driver, const FileDescriptor& socket) {
+  u_long byte_count = 0;
+  return (poll_socket(driver, socket) & kReceiveEvent) != 0 ||
+         (ioctlsocket(socket.get(), FIONREAD, &byte_count) == 0 && byte_count > 0);
+}
+
 }  // namespace
 
 std::shared_ptr<const SharedFlag> ReceiveQueueMonitor::watch_sockets(int process_id,
@@ -73,8 +80,8 @@ bool ReceiveQueueMonitor::update_table(const FileDescriptor& driver) {
     is_active = true;
     const auto has_datagram = [&](const DatagramPorts::value_type& socket) {
       return socket.second == entry.port &&
-             (poll_remote_socket(driver, to_handle(process_), socket.first).value_or(0) &
-              kReceiveEvent) != 0;
+             has_queued_datagram(driver,
+                                 duplicate_remote_handle(to_handle(process_), socket.first));
     };
     if (std::ranges::none_of(ports_, has_datagram)) entry.read_bytes = sent_bytes;
   }

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <optional>
-
 #include "platform/windows/win32.h"
 
 // The poll request of AFD, the driver under Winsock.
@@ -34,18 +32,18 @@ struct PollRequest {
                                   nullptr));
 }
 
-// The input events of `handle`, which belongs to `process`. 0 unless it is a socket, and absent
-// unless it is open. `driver` must be synchronous.
-[[nodiscard]] inline std::optional<ULONG> poll_remote_socket(const FileDescriptor& driver,
-                                                             HANDLE process,
-                                                             std::uintptr_t handle) {
+// Invalid unless `handle` is open in `process`.
+[[nodiscard]] inline FileDescriptor duplicate_remote_handle(HANDLE process, std::uintptr_t handle) {
   HANDLE copy = nullptr;
-  if (!DuplicateHandle(process, reinterpret_cast<HANDLE>(handle), GetCurrentProcess(), &copy, 0,
-                       FALSE, DUPLICATE_SAME_ACCESS))
-    return std::nullopt;
-  const FileDescriptor socket = adopt_handle(copy);
+  DuplicateHandle(process, reinterpret_cast<HANDLE>(handle), GetCurrentProcess(), &copy, 0, FALSE,
+                  DUPLICATE_SAME_ACCESS);
+  return adopt_handle(copy);
+}
+
+// Returns the input events, or 0 unless `handle` is a socket. `driver` must be synchronous.
+[[nodiscard]] inline ULONG poll_socket(const FileDescriptor& driver, const FileDescriptor& handle) {
   PollRequest request{.timeout = 0,
-                      .socket = static_cast<SOCKET>(socket.get()),
+                      .socket = static_cast<SOCKET>(handle.get()),
                       .events = kReceiveEvent | kAcceptEvent | kDisconnectEvent};
   DWORD length = 0;
   return DeviceIoControl(to_handle(driver), kAfdPollControlCode, &request, sizeof(request),

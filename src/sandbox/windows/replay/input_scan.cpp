@@ -21,11 +21,12 @@ UnreadInput InputScanner::scan_sockets(HANDLE process) {
   ULONG unread_events = 0;
   for (std::uintptr_t value = kHandleStep, last_value = 0;
        value <= std::min(last_value + kMaxHandleGap, kMaxHandle); value += kHandleStep) {
-    const std::optional<ULONG> socket_events = poll_remote_socket(driver_, process, value);
-    if (!socket_events) continue;
+    const FileDescriptor handle = duplicate_remote_handle(process, value);
+    if (!handle.is_valid()) continue;
     last_value = value;
+    const ULONG socket_events = poll_socket(driver_, handle);
     for (const ULONG flag : {kReceiveEvent, kAcceptEvent, kDisconnectEvent}) {
-      if ((*socket_events & flag) == 0) continue;
+      if ((socket_events & flag) == 0) continue;
       const auto previous = previous_events.find({value, flag});
       Event& event = events_[{value, flag}] =
           previous == previous_events.end() ? Event{current_time} : previous->second;
