@@ -498,6 +498,19 @@ EXPORTED long fork_and_execute(Request request) {
   return child;
 }
 
+// Returns the error of a child's execve of the program in the text, through syscall(2), or 0.
+EXPORTED long execute_directly(Request request) {
+  const pid_t child = fork();
+  if (child == 0) {
+    const char* arguments[] = {request.text, nullptr};
+    syscall(SYS_execve, request.text, arguments, environ);
+    _exit(errno);
+  }
+  int status = 0;
+  waitpid(child, &status, 0);
+  return WIFEXITED(status) ? WEXITSTATUS(status) : -1;
+}
+
 // Reserves the addresses within 2 GiB of this code, as thread arenas do, except one gap of 16 MiB.
 EXPORTED long reserve_addresses(Request /*request*/) {
   constexpr long kBlockBytes = 1 << 20;

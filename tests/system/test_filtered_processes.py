@@ -55,6 +55,33 @@ JOB = """#!/bin/sh
 /usr/bin/python3 -c 'import subprocess; subprocess.run("true", shell=True, check=True)'
 echo $? >"$0.new"; mv "$0.new" "$0.status"
 """
+# Each has a planted bug: the line is the path of a program, or the address of a function.
+GO_SOURCE = """package main
+import ("bufio"; "net"; "os"; "strings"; "syscall")
+func main() {
+    listener, _ := net.Listen("tcp", "127.0.0.1:" + os.Args[1])
+    for {
+        client, _ := listener.Accept()
+        line, _ := bufio.NewReader(client).ReadString('\\n')
+        if path := strings.TrimSpace(line); strings.HasPrefix(path, "/") {
+            client.Write([]byte(syscall.Exec(path, []string{path}, nil).Error()))
+        }
+        client.Close()
+    }
+}
+"""
+RUST_SOURCE = """use std::io::{BufRead, BufReader};
+fn main() {
+    let address = format!("127.0.0.1:{}", std::env::args().nth(1).unwrap());
+    for client in std::net::TcpListener::bind(address).unwrap().incoming() {
+        let mut line = String::new();
+        let _ = BufReader::new(client.unwrap()).read_line(&mut line);
+        if let Ok(address) = line.trim().parse::<usize>() {
+            unsafe { std::mem::transmute::<usize, fn()>(address)() }
+        }
+    }
+}
+"""
 LOCAL_CLIENT = """import socket, sys
 open(sys.argv[1], "w").write("0")
 with socket.create_connection(("127.0.0.1", int(sys.argv[2]))) as connection:
@@ -142,3 +169,26 @@ def test_restarted_service_locks_its_memory(fleet, tmp_path):
     wait_for_coverage(host)
     assert run_session(host.port, b"box") == [b"OK box"]
     assert service.start_count == start_count + 1
+
+
+def test_go_program_cannot_replace_itself_for_a_client(fleet, tmp_path):
+    (host,) = fleet.hosts
+    (tmp_path / "labeld.go").write_text(GO_SOURCE)
+    command = ["env", "CGO_ENABLED=0", f"GOCACHE={tmp_path}/cache", "go", "build", "labeld.go"]
+    subprocess.run(command, cwd=tmp_path, check=True)
+    fleet.add_service(host, [tmp_path / "labeld", "{port}"], framing="line")
+    fleet.start()
+    raise_alert(host, b"/usr/bin/inertmissingtool")
+    assert send_unscreened_line(fleet, "/usr/bin/true") == "operation not permitted"
+
+
+def test_crash_that_rust_lets_happen_again_is_reported_once(fleet, tmp_path):
+    (host,) = fleet.hosts
+    (tmp_path / "labeld.rs").write_text(RUST_SOURCE)
+    subprocess.run(["/usr/bin/rustc", "--edition=2021", "labeld.rs"], cwd=tmp_path, check=True)
+    fleet.add_service(host, [tmp_path / "labeld", "{port}"], framing="line")
+    fleet.start()
+    process_id = wait_for_service(host)["pid"]
+    send_trigger(host, b"%d" % 0x414141414141)
+    wait_for_service(host, lambda status: status["running"] and status["pid"] != process_id)
+    assert len(host.read_events("service_crashed")) == 1

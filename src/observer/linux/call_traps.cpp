@@ -19,15 +19,16 @@ using namespace std::string_literals;
 // A block of stubs has this layout:
 //   0   kMagic, and the number of stubs
 //   32  the trap for writes, and at 48 that for mappings: int3 or nop, and kTrapEnd
-//   64  the tests of the call
+//   64  the tests of the call, and at 496 the trap for an execve
 //   512 the stubs: the moved instructions, lea r11 to the `syscall`, a jump to the tests, and in
 //       the last byte the length of the moved instructions
 // `syscall` overwrites r11, so no code needs its value.
-constexpr ByteView kMagic = "tocsin-call-traps-1";
+constexpr ByteView kMagic = "tocsin-call-traps-2";
 constexpr std::uint64_t kCountOffset = 24;
 constexpr std::uint64_t kWriteTrapOffset = 32;
 constexpr std::uint64_t kMappingTrapOffset = 48;
 constexpr std::uint64_t kTestsOffset = 64;
+constexpr std::uint64_t kExecTrapOffset = 496;
 constexpr std::uint64_t kStubsOffset = 512;
 constexpr std::uint64_t kStubBytes = 32;
 constexpr std::uint64_t kMaxBlockBytes = 1 << 20;
@@ -73,10 +74,16 @@ Bytes make_block(std::uint64_t address, std::uint64_t code_address,
     }
     append_relative(block, 0, call.flags_index >= 0 ? "\x0f\x85" : "\x0f\x84", kWriteTrapOffset);
   }
+  for (const std::uint64_t number : {SYS_execve, SYS_execveat}) {
+    block += '\x3d' + encode_word(number);
+    append_relative(block, 0, "\x0f\x84", kExecTrapOffset);
+  }
   // cmp eax; jne done; test dl, PROT_EXEC; jz done; test r10b, MAP_ANONYMOUS; jz trap
   block += '\x3d' + encode_word(SYS_mmap) + "\x75\x0f\xf6\xc2\x04\x74\x0a\x41\xf6\xc2\x20";
   append_relative(block, 0, "\x0f\x84", kMappingTrapOffset);
   block += kJumpToCall;
+  block.resize(kExecTrapOffset);
+  block.append("\x90").append(kTrapEnd);
   block.resize(kStubsOffset);
   for (const auto& [offset, instructions] : sites) {
     const std::size_t end = block.size() + kStubBytes;
@@ -129,7 +136,8 @@ std::vector<std::uint64_t> list_blocks(int task_id, const std::vector<MemoryMapp
 // Returns the stubs whose sites now have their jump. A library may have been unmapped since.
 std::vector<std::uint64_t> update_block(int task_id, std::uint64_t address, TrappedCalls calls) {
   for (const auto& [offset, is_enabled] : {std::pair{kWriteTrapOffset, calls.has_writes},
-                                           {kMappingTrapOffset, calls.has_code_mappings}})
+                                           {kMappingTrapOffset, calls.has_code_mappings},
+                                           {kExecTrapOffset, calls.has_execs}})
     std::ignore = overwrite_task_memory(task_id, address + offset, is_enabled ? "\xcc" : "\x90");
   const auto count = read_task_value<std::uint16_t>(task_id, address + kCountOffset).value_or(0);
   const Bytes stubs = read_task_memory(task_id, address + kStubsOffset, count * kStubBytes);
@@ -217,7 +225,8 @@ Result<> CallTraps::update_process(int task_id, TrappedCalls calls) {
       return address >= code.start && address < code.end;
     };
     if (calls.empty() || !code.is_executable || code.inode == 0 || code.is_shared ||
-        std::ranges::any_of(site_addresses, is_inside))
+        std::ranges::any_of(site_addresses, is_inside) ||
+        (!calls.has_effects() && !makes_exec_calls(task_id, mappings, code)))
       continue;
     const std::vector<CallSite>& sites = get_sites(task_id, code);
     if (sites.empty()) continue;

@@ -12,8 +12,10 @@ namespace tocsin {
 struct TrappedCalls {
   bool has_writes = false;         // kWriteCalls
   bool has_code_mappings = false;  // mmap of a file with PROT_EXEC
+  bool has_execs = false;          // Only in the code of makes_exec_calls.
 
-  [[nodiscard]] bool empty() const { return !has_writes && !has_code_mappings; }
+  [[nodiscard]] bool has_effects() const { return has_writes || has_code_mappings; }
+  [[nodiscard]] bool empty() const { return !has_effects() && !has_execs; }
 };
 
 // Stops a running process at the calls of watched_calls.h, as a seccomp filter would. Such a filter

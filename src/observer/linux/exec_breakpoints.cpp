@@ -29,16 +29,21 @@ bool is_c_library(const MemoryMapping& mapping) {
 
 }  // namespace
 
+bool makes_exec_calls(int task_id, const std::vector<MemoryMapping>& mappings,
+                      const MemoryMapping& code) {
+  constexpr std::size_t kHeaderBytes = 4096;
+  constexpr ByteView kGoNote{"\4\0\0\0Go\0\0", 8};  // The type and name of its build ID.
+  if (!code.is_executable || is_c_library(code)) return code.is_executable;
+  if (code.inode != read_file_metadata(fmt::format("/proc/{}/exe", task_id)).inode) return false;
+  const std::uint64_t base = std::ranges::find(mappings, code.inode, &MemoryMapping::inode)->start;
+  return std::ranges::none_of(mappings, is_c_library) ||
+         read_task_memory(task_id, base, kHeaderBytes).find(kGoNote) != Bytes::npos;
+}
+
 void set_exec_breakpoints(int task_id, bool is_enabled) {
   const std::vector<MemoryMapping> mappings = read_memory_mappings(task_id);
-  const bool has_c_library = std::ranges::any_of(mappings, is_c_library);
-  const std::uint64_t program_inode =
-      read_file_metadata(fmt::format("/proc/{}/exe", task_id)).inode;
   for (const MemoryMapping& mapping : mappings) {
-    if (!mapping.is_executable ||
-        (has_c_library ? !is_c_library(mapping) : mapping.inode != program_inode)) {
-      continue;
-    }
+    if (!makes_exec_calls(task_id, mappings, mapping)) continue;
     const Bytes code = read_task_memory(task_id, mapping.start, mapping.end - mapping.start);
     for (const std::uint32_t number : kExecNumbers) {
       const Bytes call = (is_enabled ? kMoveOpcode : kTrapOpcode) + encode_call(number);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "platform/linux/process/procfs.h"
 #include "platform/linux/process/ptrace.h"
 
 // Stops a seized task before an execve. A seccomp filter would do that too, but it cannot be
@@ -8,7 +9,12 @@
 // bookkeeping.
 namespace tocsin {
 
-// Inserts or removes them in the executable and the C library of the stopped task.
+// Whether `code` is the task's C library, or a program that makes its own system calls.
+[[nodiscard]] bool makes_exec_calls(int task_id, const std::vector<MemoryMapping>& mappings,
+                                    const MemoryMapping& code);
+
+// Inserts or removes them in that code of the stopped task. CallTraps covers a call whose number is
+// no constant.
 void set_exec_breakpoints(int task_id, bool is_enabled);
 
 // If `event` is such a breakpoint, gives the task the registers of a Seccomp stop and returns true.

@@ -179,8 +179,10 @@ class Observer {
 
   void handle_crash(const CrashEvent& event) {
     const ServiceCrash crash = decode_crash_event(event);
-    const bool is_repeated = crash.process_id == crashed_process_id_ && !crash.transfer &&
+    const bool is_repeated = crash.process_id == crashed_process_id_ &&
+                             (!crash.transfer || has_reported_transfer_) &&
                              crash.time - failure_time_ < kMinCrashInterval;
+    has_reported_transfer_ = crash.transfer || (is_repeated && has_reported_transfer_);
     crashed_process_id_ = crash.process_id;
     failure_time_ = crash.time;
     if (!is_repeated) agent_.report_event(crash);
@@ -402,6 +404,7 @@ class Observer {
   std::uint64_t lost_event_count_ = 0;
   std::uint64_t last_family_ = 0;  // The arguments_address of the latest server.
   int crashed_process_id_ = 0;
+  bool has_reported_transfer_ = false;  // With that process's crash.
   TimePoint failure_time_;   // Of the latest crash, failed exit, or hit that ended a process.
   int last_server_id_ = 0;   // Also after its end.
   TimePoint listen_time_;    // When the latest server was found.

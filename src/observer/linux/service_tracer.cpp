@@ -51,11 +51,14 @@ bool is_hold_signal(const TaskEvent& event) {
          is_tracer_signal(event.task_id);
 }
 
+bool is_exec_call(const Registers& registers) {
+  return registers.orig_rax == SYS_execve || registers.orig_rax == SYS_execveat;
+}
+
 bool is_exec_entry(const TaskEvent& event) {
   const auto registers =
       event.kind == TaskEventKind::Syscall ? read_registers(event.task_id) : std::nullopt;
-  return registers && is_syscall_entry(*registers) &&
-         (registers->orig_rax == SYS_execve || registers->orig_rax == SYS_execveat);
+  return registers && is_syscall_entry(*registers) && is_exec_call(*registers);
 }
 
 // Returns the event that the supervisor's tracer would have got from its seccomp filter or its own
@@ -332,7 +335,12 @@ void ServiceTracer::handle_event(TaskEvent event) {
   if (!tasks_.contains(task_id)) add_task(task_id, {read_status_number(task_id, "Tgid")});
   Task& task = tasks_.at(task_id);
 
+  const bool is_signal = event.kind == TaskEventKind::Signal;
   event = translate_event(event, task.is_awaiting_exec);
+  // The call has a trap, so it must not be checked again at its entry.
+  if (task.is_awaiting_exec && is_signal && event.kind == TaskEventKind::Seccomp &&
+      is_exec_call(read_registers(task_id).value_or(Registers{})))
+    task.is_awaiting_exec = false;
   if (event.kind == TaskEventKind::Interrupted) {
     discard_stop_report(task_id, std::bind_front(&ServiceTracer::is_stopped_by_hold, this));
     if (holds_.has_hold(task.process_id)) update_processes({task.process_id});
@@ -383,17 +391,23 @@ void ServiceTracer::add_child(const TaskEvent& event, const Task& parent) {
                           may_bypass_exec_breakpoints(event.task_id)});
 }
 
+bool ServiceTracer::checks_calls(int task_id) {
+  return filters_.get_enforcer().checks_calls(task_id) &&
+         !filters_.get_exec_check().get_helpers().contains_task(task_id);
+}
+
 void ServiceTracer::update_call_traps(int task_id, int process_id) {
   const LiveChecks& effects = filters_.get_exec_check().get_effects();
   const TrappedCalls calls{effects.has_filter(ViolationType::FileWrite),
-                           effects.has_filter(ViolationType::LibraryLoad)};
+                           effects.has_filter(ViolationType::LibraryLoad), checks_calls(task_id)};
   has_had_traps_ |= !calls.empty();
   if (!has_had_traps_) return;
   if (outdated_trap_ids_.erase(process_id) > 0) {
     const bool can_inject = filters_.get_enforcer().suspend_seccomp(task_id, true);
     const Result<> result = can_inject || calls.empty() ? call_traps_.update_process(task_id, calls)
                                                         : make_error("{}", kInjectionRefusal);
-    if (!result && read_registers(task_id))
+    // Without these traps, the exec breakpoints still see nearly every execve.
+    if (!result && calls.has_effects() && read_registers(task_id))
       untraceable_processes_[process_id] = result.error().message;
     filters_.get_enforcer().suspend_seccomp(task_id, false);
   }
@@ -410,14 +424,13 @@ bool ServiceTracer::update_task(const TaskEvent& event, Task& task) {
     return true;
   }
   const ExecutionFilterEnforcer& enforcer = filters_.get_enforcer();
-  const bool checks_calls = enforcer.checks_calls(task_id) &&
-                            !filters_.get_exec_check().get_helpers().contains_task(task_id);
-  has_checked_calls_ |= checks_calls;
-  const auto [entry, is_new] = has_breakpoints_by_process_.emplace(task.process_id, checks_calls);
-  if (std::exchange(entry->second, checks_calls) != checks_calls || (is_new && has_checked_calls_))
-    set_exec_breakpoints(task_id, checks_calls);
+  const bool has_checks = checks_calls(task_id);
+  has_checked_calls_ |= has_checks;
+  const auto [entry, is_new] = has_breakpoints_by_process_.emplace(task.process_id, has_checks);
+  if (std::exchange(entry->second, has_checks) != has_checks || (is_new && has_checked_calls_))
+    set_exec_breakpoints(task_id, has_checks);
 
-  const bool stays_traced = !may_detach_ || checks_calls ||
+  const bool stays_traced = !may_detach_ || has_checks ||
                             filters_.get_exec_check().get_effects().needs_tracer() ||
                             enforcer.has_patches(task_id);
   task.state = stays_traced ? TaskState::Current : TaskState::Detaching;

@@ -88,6 +88,7 @@ class ServiceTracer {
   // Both return true if the task must not be resumed.
   [[nodiscard]] bool update_task(const TaskEvent& event, Task& task);
   [[nodiscard]] bool try_detach_task(int task_id);
+  [[nodiscard]] bool checks_calls(int task_id);
   void update_call_traps(int task_id, int process_id);
 
   const ModuleHolds& holds_;

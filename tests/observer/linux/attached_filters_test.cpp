@@ -289,6 +289,16 @@ TEST_F(AttachedFiltersTest, a_call_check_without_a_module_follows_a_restart_but_
   EXPECT_NE(read_task_state(child_id), 'Z');
 }
 
+TEST_F(AttachedFiltersTest, checks_an_execve_whose_number_is_no_constant) {
+  ASSERT_THAT(set_checks({{CriticalCall}}), IsEmpty());
+  for (int count = 0; count < 2; ++count) {
+    EXPECT_EQ(run_command("execute_directly", "/bin/true"), EPERM);
+    start_service();
+  }
+  ASSERT_THAT(set_checks({}), IsEmpty());
+  EXPECT_EQ(run_command("execute_directly", "/bin/true"), 0);
+}
+
 TEST_F(AttachedFiltersTest, fails_an_execve_only_if_the_client_adds_a_shell_command) {
   ASSERT_THAT(set_checks({make_check(CriticalCall, program_, "run_shell")},
                          {{"sh", "true"}, {"sh", "true", "cat"}}),

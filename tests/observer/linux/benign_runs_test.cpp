@@ -143,6 +143,16 @@ TEST_F(BenignRunsTest, a_wait_needs_no_restart_syscall_where_seccomp_forbids_it)
   EXPECT_EQ(result.get(), POLLIN);
 }
 
+TEST_F(BenignRunsTest, an_observer_that_cannot_suspend_seccomp_injects_nothing) {
+  start_service({fmt::format("{} {} {} 4", SYS_seccomp, SYS_mprotect, SECCOMP_RET_KILL_PROCESS)});
+  ASSERT_TRUE(run_command("stack_memcpy", "benign"));
+  kill_observer();
+  start_observer(/*has_build=*/true, /*has_seccomp_filter=*/true);
+  EXPECT_THAT(set_checks(program_checks_),
+              testing::ElementsAre(testing::Pair(BugId(), testing::HasSubstr("seccomp filter"))));
+  EXPECT_TRUE(run_command("stack_memcpy", "benign"));
+}
+
 TEST_F(BenignRunsTest, ignored_signals_end_no_blocking_call_of_another_thread) {
   ASSERT_THAT(set_checks(program_checks_), IsEmpty());
   expect_intact_blocking_calls([&] {

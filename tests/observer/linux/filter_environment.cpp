@@ -1,5 +1,8 @@
 #include "tests/observer/linux/filter_environment.h"
 
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
 #include <sys/wait.h>
 
 #include "platform/inet_socket.h"
@@ -38,9 +41,14 @@ void FilterEnvironment::start_service(const std::vector<std::string>& seccomp_fi
   service_ = start_in_cgroup(cgroup_directory_, command);
 }
 
-void FilterEnvironment::start_observer(bool has_build) {
+void FilterEnvironment::start_observer(bool has_build, bool has_seccomp_filter) {
   auto [own_end, other_end] = require_value(create_socket_pair());
   observer_id_ = fork();
+  if (observer_id_ == 0 && has_seccomp_filter) {
+    sock_filter allow_all = BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW);
+    const sock_fprog program{1, &allow_all};
+    prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program);
+  }
   if (observer_id_ == 0) run_observer(other_end.get(), has_build);
   channel_ = std::move(own_end);
   require_value(set_socket_timeout(channel_.get(), kTestTimeout));

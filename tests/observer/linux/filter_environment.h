@@ -18,7 +18,7 @@ class FilterEnvironment : public HookEnvironment {
   // Neither waits for the process.
   void start_service(const std::vector<std::string>& seccomp_filters = {},
                      std::vector<std::string> wrapper = {});
-  void start_observer(bool has_build = true);
+  void start_observer(bool has_build = true, bool has_seccomp_filter = false);
   void kill_observer();
 
   // Replaces the file by a new one with the same content, as a package upgrade does.
