@@ -141,6 +141,10 @@ class Enforcer final : public ExecutionFilterEnforcer {
     return tasks_.contains(task_id) && tasks_.at(task_id).space->patches.has_active_patch();
   }
 
+  [[nodiscard]] bool has_refused_plans(int task_id) const override {
+    return tasks_.contains(task_id) && tasks_.at(task_id).space->has_refused_plans;
+  }
+
   [[nodiscard]] bool checks_calls(int task_id) const override {
     return tasks_.contains(task_id) && !get_plans(*tasks_.at(task_id).space).critical_calls.empty();
   }

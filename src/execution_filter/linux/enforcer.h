@@ -51,6 +51,9 @@ class ExecutionFilterEnforcer {
   [[nodiscard]] virtual bool checks_calls(int task_id) const = 0;
   [[nodiscard]] virtual bool is_running_check(int task_id) const = 0;
 
+  // Its process lacks a patch because of its seccomp filter. That failure ends with the process.
+  [[nodiscard]] virtual bool has_refused_plans(int task_id) const = 0;
+
   // If set, the task of HitAction::EndedProcess stays stopped, and the caller must kill it. Tearing
   // down a process costs as much as patching it.
   bool leaves_hit_process_stopped = false;

@@ -432,7 +432,7 @@ bool ServiceTracer::update_task(const TaskEvent& event, Task& task) {
 
   const bool stays_traced = !may_detach_ || has_checks ||
                             filters_.get_exec_check().get_effects().needs_tracer() ||
-                            enforcer.has_patches(task_id);
+                            enforcer.has_patches(task_id) || enforcer.has_refused_plans(task_id);
   task.state = stays_traced ? TaskState::Current : TaskState::Detaching;
   return !stays_traced && try_detach_task(task_id);
 }
