@@ -84,6 +84,20 @@ def test_issuer_with_only_the_founding_roster_learns_the_fleet(create_fleet):
     assert list_names(fleet.issuer) == {"first", *"abc"}
 
 
+@pytest.mark.xfail(reason="nothing on its disk shows that the fleet has other hosts")
+def test_issuer_with_only_the_founding_roster_stays_closed_while_cut_off(create_fleet):
+    fleet = create_fleet()
+    host = fleet.join_host(fleet.create_token(), "a")
+    signed_path = fleet.sign_next_roster("authorise", "--new-hosts", "confirm")
+    fleet.issuer.run("roster", "apply", signed_path)
+    fleet.wait_for_witness_count(2)
+    host.stop()
+    remove_state(fleet.issuer, keeps_backups=False)
+    fleet.issuer.start()
+    with pytest.raises(TimeoutError):
+        wait_until(lambda: fleet.issuer.get_status().get("serving"), 10)
+
+
 def test_host_that_knows_only_the_stopped_issuer_gets_a_lease(create_fleet):
     fleet = create_fleet("--probation", "2s")
     token = fleet.create_token()

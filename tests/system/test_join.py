@@ -243,20 +243,26 @@ def test_next_roster_keeps_a_removal_and_a_replacement_that_follow_the_export(cr
 def test_restored_issuer_signs_nothing_before_it_has_the_fleets_revision(create_fleet, tmp_path):
     fleet = create_fleet("--probation", "10s")
     issuer, token = fleet.issuer, fleet.create_token()
-    peer, *_ = [fleet.join_host(token, name) for name in "abc"]
+    peer, *other_witnesses = [fleet.join_host(token, name) for name in "abc"]
+    issuer.run("roster", "apply", fleet.sign_next_roster("authorise", "--new-hosts", "confirm"))
+    fleet.wait_for_witness_count(4)
     issuer.stop(signal.SIGTERM)
     ignored = shutil.ignore_patterns("*.sock")
     backup_directory = shutil.copytree(issuer.data_directory, tmp_path / "backup", ignore=ignored)
     fleet.start_host(issuer)
     fleet.join_host(token, "late")
     fleet.wait_for_witness_count(5)
-    issuer.stop(signal.SIGTERM)
+    # One witness cannot confirm the fleet's revision, so it waits on the issuer.
+    for host in (issuer, *other_witnesses):
+        host.stop(signal.SIGTERM)
     shutil.rmtree(issuer.data_directory)
+    (issuer.directory / "host.key.roster.signed").unlink()
     shutil.copytree(backup_directory, issuer.data_directory)
-    fleet.start_host(issuer)
+    issuer.start()
     revision = peer.get_status()["enrolment"]["revision"]
     issuer.wait_for_status(lambda status: status["enrolment"]["newest_revision"] >= revision)
     issuer.run("issuer", "remove", "c")
+    other_witnesses[0].start()
     fleet.wait_for_names({"first", "a", "b", "late"}, [issuer, peer])
 
 
