@@ -212,3 +212,33 @@ def test_misspelt_unit_is_refused_while_the_unit_has_not_started_yet(create_host
     host.run_shell("systemctl stop store; systemctl restart tocsin")
     host.wait_for_status(lambda status: status.get("policy", {}).get("version") == 1)
     assert "service=store runs as unit=store.service" in apply_signed_policy(host).stderr
+
+
+@needs_root
+def test_commands_see_a_unit_that_the_policy_names_by_alias(
+    create_hosts, create_cluster, tmp_path  # noqa: F811
+):
+    (origin,) = create_cluster(1, FREIGHT)
+    freight.send_trigger(origin)
+    origin.wait_for_filter_count(1)
+    (alert,) = wait_until(lambda: origin.query("alert", "list"))
+    origin.run("alert", "export", alert["id"], "-o", tmp_path / "freight.alert")
+
+    (host,) = create_hosts(1)
+    start_store(host)
+    host.run_shell("ln -s store.service /etc/systemd/system/depot.service; systemctl daemon-reload")
+    sign_store_policy(host, 1, '{ service = "freight", unit = "depot", mode = "enforce" }')
+    assert apply_signed_policy(host).returncode == 0
+    wait_until(lambda: list_modes(host) == {"freight": "enforce"})
+
+    def is_discovered():
+        entries = host.query("service", "discover")
+        return any(entry["unit"] == "store.service" and entry["is_protected"] for entry in entries)
+
+    wait_until(is_discovered)  # The commands read the saved policy.
+    for selector in ("store", "--all"):
+        result = host.run("service", "adopt", selector, "--undo", check=False)
+        assert "the fleet's policy adopts unit=" in result.stderr
+    host.write_file("/run/alert.hex", (tmp_path / "freight.alert").read_bytes().hex().upper())
+    host.run_shell("basenc --base16 -d /run/alert.hex > /run/freight.alert")
+    host.run("alert", "export", "/run/freight.alert", "-o", "/run/freight.pcap")
