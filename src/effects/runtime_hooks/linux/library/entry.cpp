@@ -3,6 +3,7 @@
 
 #include <netdb.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -61,6 +62,19 @@ auto call_with_hooks(const char* name, Arguments... arguments) {
   return find_next_definition<function>(name)(arguments...);
 }
 
+// An instance of a socket unit with Accept=yes has its connection from the start, at one of these
+// descriptors, and may do nothing but read it.
+template <auto& function, typename... Arguments>
+auto read_with_hooks(const char* name, int descriptor, Arguments... arguments) {
+  constexpr int kActivatedDescriptor = 3;
+  struct stat status {};
+  if ((descriptor == STDIN_FILENO || descriptor == kActivatedDescriptor) &&
+      !class_hooks.is_complete && !script_hooks.is_complete && fstat(descriptor, &status) == 0 &&
+      S_ISSOCK(status.st_mode))
+    return call_with_hooks<function>(name, descriptor, arguments...);
+  return find_next_definition<function>(name)(descriptor, arguments...);
+}
+
 }  // namespace
 }  // namespace tocsin::hooks
 
@@ -93,6 +107,14 @@ int accept4(int socket, sockaddr* address, socklen_t* length, int flags) {
 // A worker of Node's `cluster` receives its connections from its parent.
 ssize_t recvmsg(int socket, msghdr* message, int flags) {
   return call_with_hooks<recvmsg>("recvmsg", socket, message, flags);
+}
+
+ssize_t read(int descriptor, void* buffer, size_t length) {
+  return read_with_hooks<read>("read", descriptor, buffer, length);
+}
+
+ssize_t recv(int socket, void* buffer, size_t length, int flags) {
+  return read_with_hooks<recv>("recv", socket, buffer, length, flags);
 }
 
 int connect(int socket, const sockaddr* address, socklen_t length) {
