@@ -33,9 +33,16 @@ ByteView trim_punctuation(ByteView text) {
   return text;
 }
 
+std::vector<binding::ConfigurationText> list_all_texts(const ReplayBackend& backend) {
+  std::vector<binding::ConfigurationText> texts = backend.list_configuration_texts();
+  std::ranges::move(backend.list_shared_texts(), std::back_inserter(texts));
+  return texts;
+}
+
 struct Credential {
   MessageRange position;
   bool may_be_hashed = false;  // Otherwise it is a constant of the build, or likely no password.
+  bool is_delimited = false;   // In a binary message, its range can include a length or a tag.
 };
 
 class Redactor {
@@ -44,7 +51,7 @@ class Redactor {
       : backend_(backend), controlling_range_(to_input_range(alert.messages, alert.location)) {}
 
   // Returns whether it has changed the script.
-  bool add_placeholders(ReplayScript& script) const {
+  bool add_placeholders(ReplayScript& script, std::span<const Effect> effects) const {
     const binding::ValuePrefilter prefilter(script.messages);
     const auto configured_values = binding::list_configuration_values(
         backend_.list_configuration_texts(),
@@ -75,6 +82,18 @@ class Redactor {
         return is_secret(value, configured);
       });
     }
+    // The shared texts hold many common words, so they explain only what resembles a password.
+    const std::vector<Credential> credentials = list_credentials(script, effects);
+    if (credentials.empty() || backend_.list_shared_texts().empty()) return count > 0;
+    const auto all_values = binding::list_configuration_values(
+        list_all_texts(backend_),
+        [&](ByteView value) { return prefilter.may_contain_value(value); });
+    for (const Credential& credential :
+         std::span(credentials).first(std::min(credentials.size(), kMaxValueCount))) {
+      replace_value(credential.position, all_values, [&](const ConfigurationValue& configured) {
+        return configured.text.size() == credential.position.range.size();
+      });
+    }
     return count > 0;
   }
 
@@ -101,7 +120,8 @@ class Redactor {
       const ByteView text = value.position.slice(messages);
       const bool is_searched = ++search_count <= kMaxValueCount;
       if (!value.has_credential_label && is_searched && is_explained(text, effects)) return;
-      credentials.push_back({position, !value.is_name && may_be_hashed(value, text, position)});
+      credentials.push_back({position, !value.is_name && may_be_hashed(value, text, position),
+                             value.has_credential_label || value.is_in_text});
     };
     for (const RequestValue& value : list_values(script))
       add_value(script.messages, value, value.position);
@@ -212,16 +232,16 @@ RedactedAlert redact_alert(Replayer& replayer, const Alert& alert, const Bug& bu
       replayer.get_backend().get_settings().credential_disclosure;
   const Redactor redactor(replayer.get_backend(), alert);
   ReplayScript script = to_script(alert);
-  const bool has_configured_secret = redactor.add_placeholders(script);
+  const bool has_configured_secret = redactor.add_placeholders(script, effects);
   if (has_configured_secret && disclosure != CredentialDisclosure::Never &&
       (disclosure == CredentialDisclosure::Always ||
        !proves_bug(replayer, replace_script(alert, script), alert, bug, known_bugs)))
     return {alert, /*may_hold_credential=*/true};
 
   bool has_credential = false;
-  for (const auto& [position, may_be_hashed] : redactor.list_credentials(script, effects)) {
-    const bool is_withheld = may_be_hashed && disclosure == CredentialDisclosure::Never;
-    if (is_withheld) binding::add_empty_placeholder(script, position);
+  for (const Credential& credential : redactor.list_credentials(script, effects)) {
+    const bool is_withheld = credential.may_be_hashed && disclosure == CredentialDisclosure::Never;
+    if (is_withheld) binding::add_empty_placeholder(script, credential.position);
     has_credential |= !is_withheld;
   }
   return {replace_script(alert, std::move(script)), has_credential};
@@ -234,10 +254,11 @@ std::optional<ReplayScript> withhold_credentials(const ReplayBackend& backend,
     return std::nullopt;
   const Redactor redactor(backend, {.messages = script.messages});
   ReplayScript redacted = script;
-  redactor.add_placeholders(redacted);
+  redactor.add_placeholders(redacted, {});
   bool is_changed = false;
-  for (const auto& [position, may_be_hashed] : redactor.list_credentials(redacted, {})) {
-    if (!may_be_hashed) continue;
+  for (const auto& [position, may_be_hashed, is_delimited] :
+       redactor.list_credentials(redacted, {})) {
+    if (!may_be_hashed || !is_delimited) continue;
     script.messages[position.message_index].replace(position.range.begin, position.range.size(),
                                                     position.range.size(),
                                                     binding::kCredentialFiller);
@@ -249,7 +270,7 @@ std::optional<ReplayScript> withhold_credentials(const ReplayBackend& backend,
 FilledAlert fill_alert(const ReplayBackend& backend, const Alert& alert) {
   ReplayScript script = to_script(alert);
   if (!binding::has_placeholders(script)) return {alert};
-  const auto texts = backend.list_configuration_texts();
+  const auto texts = list_all_texts(backend);
   Alert filled = alert;
   const bool is_certain = binding::fill_placeholders(script, filled.location,
                                                      binding::list_configuration_values(texts));

@@ -98,6 +98,11 @@ class ReplayBackend {
   [[nodiscard]] virtual std::vector<binding::ConfigurationText> list_configuration_texts() const {
     return {};
   }
+  // Small files in /etc that any program of the host may own. They follow the others in the
+  // numbering of values.
+  [[nodiscard]] virtual std::vector<binding::ConfigurationText> list_shared_texts() const {
+    return {};
+  }
   // Whether the build's programs, libraries or scripts hold `word`, so that it is no secret.
   [[nodiscard]] virtual bool is_code_word(ByteView /*word*/, bool /*includes_c_library*/) const {
     return false;

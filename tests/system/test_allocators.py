@@ -59,6 +59,13 @@ def assert_blocks_variant(host, variant, benign_request):
     assert wait_for_service(host)["execution_hit_count"] == 0
 
 
+def test_stack_protector_of_musl_gives_an_alert(start_hosts, tmp_path):
+    path = tmp_path / "status_port"
+    options = ["-w", "-O2", "-fstack-protector-all", SOURCE_DIRECTORY / "status_port.c"]
+    subprocess.run(["musl-gcc", *options, "-o", path], check=True)
+    protect_receiver(start_hosts([path], [path]), b"LABEL " + generate_text(120))
+
+
 @pytest.mark.parametrize("build", [*ALLOCATORS, "static-jemalloc"])
 def test_heap_check_has_the_usable_size_of_each_allocation(start_service, build):
     host = protect_receiver(start_service(build), b"C" + generate_text(200))

@@ -76,10 +76,13 @@ def restart_agent(host):
         ("start_result -DSTART_CONDITION=has_datagram_backend()", 'back_end="127.0.0.1:7100"'),
         ("start_result -DSTART_CONDITION=has_connected_backend()", 'back_end="127.0.0.1:7100"'),
         (f"start_result -DSTART_CONDITION={ALLOWED_ONLY_LIVE}", 'system_call="personality"'),
+        ("start_result -DSTART_CONDITION=has_system_file()", 'lacks file="/etc'),
+        ("start_result -DSTART_CONDITION=alarm(3600)", "the signal of a timer"),
     ],
     ids=["file", "directory", "back_end", "helper", "system_call", "abstract", "datagram"]
     + ["start_update", "start_lookup", "start_listing", "start_back_end", "start_abstract"]
-    + ["start_socket_file", "start_datagram", "start_connected", "start_system_call"],
+    + ["start_socket_file", "start_datagram", "start_connected", "start_system_call"]
+    + ["start_system_listing", "start_timer_signal"],
 )
 def test_replay_that_lacks_a_resource_refutes_nothing(start_toy, data_path, condition, expected):
     (host,) = start_toy("program_runner.c", f"-DCONDITION={condition} -DACTION=copy_label(line)")

@@ -45,6 +45,18 @@ std::vector<binding::ConfigurationText> list_configuration_texts(const ReplicaSp
   return texts;
 }
 
+std::vector<binding::ConfigurationText> list_shared_texts(const ReplicaSpec& spec) {
+  constexpr std::size_t kMaxTextBytes = std::size_t{8} << 10;
+  std::vector<binding::ConfigurationText> texts;
+  for (const auto& [path, file] : spec.files) {
+    if (file.role == FileRole::Support && !file.is_private && path.starts_with("/etc/") &&
+        !path.starts_with("/etc/ssl/") && file.content.size() <= kMaxTextBytes &&
+        !binding::is_code_file(path, file.content))
+      texts.push_back({path.substr(path.rfind('/') + 1), file.content});
+  }
+  return texts;
+}
+
 bool has_file_name(const ReplicaSpec& spec, ByteView name) {
   const auto has_name = [&](const auto& entry) {
     const ByteView file_name = ByteView(entry.first).substr(entry.first.rfind('/') + 1);

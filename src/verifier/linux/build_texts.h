@@ -14,6 +14,9 @@ namespace tocsin {
 [[nodiscard]] std::vector<binding::ConfigurationText> list_configuration_texts(
     const ReplicaSpec& spec);
 
+// As ReplayBackend::list_shared_texts.
+[[nodiscard]] std::vector<binding::ConfigurationText> list_shared_texts(const ReplicaSpec& spec);
+
 // As ReplayBackend::is_file_name. An extension is optional.
 [[nodiscard]] bool has_file_name(const ReplicaSpec& spec, ByteView name);
 

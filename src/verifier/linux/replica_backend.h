@@ -40,6 +40,9 @@ class ReplicaBackend final : public ReplayBackend {
   [[nodiscard]] std::vector<binding::ConfigurationText> list_configuration_texts() const override {
     return tocsin::list_configuration_texts(replicas_.get_spec());
   }
+  [[nodiscard]] std::vector<binding::ConfigurationText> list_shared_texts() const override {
+    return tocsin::list_shared_texts(replicas_.get_spec());
+  }
   [[nodiscard]] bool is_code_word(ByteView word, bool includes_c_library) const override {
     return code_words_.is_code_word(word, includes_c_library);
   }

@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 #include <sys/syscall.h>
+#include <sys/time.h>
 
 #include <algorithm>
 #include <array>
@@ -74,6 +75,7 @@ StopAction GapObserver::handle_event(const TaskEvent& event) {
     const Registers registers =
         read_registers(event.task_id).value_or(Registers{.orig_rax = ~0ULL});
     if (is_exit) {
+      if (subject_ != Subject::Proof) observe_timer(event.task_id, registers);
       audit_.gap = observe_syscall(event.task_id, registers);
     } else if (registers.orig_rax == SYS_mq_timedsend) {
       has_full_queue_ |= is_blocked_by_queue(event.task_id, registers);
@@ -87,6 +89,9 @@ StopAction GapObserver::handle_event(const TaskEvent& event) {
 ReplayAudit GapObserver::take_audit() {
   if (!audit_.gap && has_full_queue_ && !has_queue_reader_)
     audit_.gap = {ResourceKind::BackEnd, "the reader of a full POSIX message queue"};
+  const auto is_running = [](const auto& timer) { return is_unreaped_task(timer.first); };
+  if (!audit_.gap && std::ranges::any_of(signal_timers_, is_running))
+    audit_.gap = {ResourceKind::Limit, "the signal of a timer, which no replay awaits"};
   if (!audit_.gap && subject_ == Subject::Start) audit_.gap = find_start_file_gap(spec_);
   audit_.library_paths = libraries_.take_paths();
   return std::move(audit_);
@@ -128,6 +133,32 @@ std::optional<ReplicaGap> GapObserver::observe_syscall(int task_id, const Regist
        (is_within_any_directory(path->native(), kLibraryPaths) || is_seeded(spec_, *path))))
     return std::nullopt;
   return observe_path(*path, registers);
+}
+
+void GapObserver::observe_timer(int task_id, const Registers& registers) {
+  constexpr std::int64_t kRealTimerId = -1;  // alarm and ITIMER_REAL share one timer.
+  // In struct itimerval and struct itimerspec, it_value follows an it_interval of the same size.
+  const auto has_expiry = [&](std::uint64_t address) {
+    return address != 0 && read_task_memory(task_id, address + sizeof(timespec), sizeof(timespec))
+                                   .find_first_not_of('\0') != Bytes::npos;
+  };
+  const auto number = static_cast<int>(registers.orig_rax);
+  const bool is_posix_timer = number == SYS_timer_settime || number == SYS_timer_delete;
+  const bool is_real_timer =
+      number == SYS_alarm || (number == SYS_setitimer && registers.rdi == ITIMER_REAL);
+  if ((!is_posix_timer && !is_real_timer) || static_cast<std::int64_t>(registers.rax) < 0) return;
+  const std::pair<int, std::int64_t> timer(
+      read_status_number(task_id, "Tgid"),
+      is_real_timer ? kRealTimerId : static_cast<int>(registers.rdi));
+  const bool is_armed =
+      number == SYS_alarm
+          ? registers.rdi != 0
+          : number != SYS_timer_delete && has_expiry(is_real_timer ? registers.rsi : registers.rdx);
+  if (is_armed) {
+    signal_timers_.insert(timer);
+  } else {
+    signal_timers_.erase(timer);
+  }
 }
 
 // find_start_file_gap covers the service's data, but not these directories.

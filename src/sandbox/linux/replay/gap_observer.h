@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "sandbox/linux/replay/replica.h"
 #include "sandbox/linux/spec/absent_paths.h"
@@ -31,6 +32,7 @@ class GapObserver final : public StopHandler {
   [[nodiscard]] std::optional<ReplicaGap> observe_send(int task_id, const Registers& registers);
   [[nodiscard]] std::optional<ReplicaGap> observe_path(const Path& path,
                                                        const Registers& registers);
+  void observe_timer(int task_id, const Registers& registers);
   // Returns a gap if the agent cannot examine the path: the list is full, or the root differs.
   [[nodiscard]] std::optional<ReplicaGap> add_unknown_path(const Path& path);
 
@@ -38,6 +40,8 @@ class GapObserver final : public StopHandler {
   Subject subject_;
   AbsentPathObserver libraries_;
   ReplayAudit audit_;
+  // The process and timer IDs of the armed timers that send a signal. No virtual clock moves them.
+  std::set<std::pair<int, std::int64_t>> signal_timers_;
   bool has_full_queue_ = false;
   bool has_queue_reader_ = false;
   std::string last_receiver_;  // Of a datagram. It is inside the replica.

@@ -18,7 +18,8 @@ namespace {
 namespace filesystem = std::filesystem;
 
 // They hold packages, configuration, logs and the state of running processes, but no saved data.
-constexpr std::array kSystemDirectories = {"/etc", "/usr", "/run", "/var/log", "/dev/shm"};
+constexpr std::array kSystemDirectories = {"/etc", "/usr", "/run"};
+constexpr std::array kVolatileDirectories = {"/var/log", "/dev/shm"};
 constexpr std::array kLookupSyscalls = {SYS_stat,   SYS_lstat,     SYS_newfstatat, SYS_statx,
                                         SYS_access, SYS_faccessat, SYS_faccessat2, SYS_getdents64};
 constexpr std::string_view kJvmCounterPrefix = "/tmp/hsperfdata_";
@@ -31,7 +32,8 @@ bool is_data_file(const Path& path) {
 }
 
 bool has_file(const ReplicaSpec& spec, const Path& path) {
-  return spec.files.contains(path) || spec.data_files.contains(path);
+  return spec.files.contains(path) || spec.data_files.contains(path) ||
+         spec.symlinks.contains(path);
 }
 
 bool has_data_file(const ReplicaSpec& spec, const Path& directory) {
@@ -67,14 +69,18 @@ std::optional<ReplicaGap> read_start_gap(const ReplicaSpec& spec, int task_id,
   if (!argument || is_kernel_path(argument->lexically_normal())) return std::nullopt;
   std::error_code error;
   const Path path = filesystem::canonical(*argument, error);
-  if (error || is_kernel_path(path) || is_within_any_directory(path.native(), kSystemDirectories) ||
-      path.native().starts_with(kJvmCounterPrefix) || find_runtime_directory(spec, path))
+  const bool is_listing = registers.orig_rax == SYS_getdents64;
+  // GapObserver reports the lookups there.
+  const bool is_exempt =
+      is_within_any_directory(path.native(), kVolatileDirectories) ||
+      (!is_listing && is_within_any_directory(path.native(), kSystemDirectories));
+  if (error || is_kernel_path(path) || is_exempt || path.native().starts_with(kJvmCounterPrefix) ||
+      find_runtime_directory(spec, path))
     return std::nullopt;
   const bool is_gap =
-      registers.orig_rax == SYS_getdents64
-          ? has_data_file(spec, path)
-          : is_data_file(path) && (is_update ? read_file_metadata(path).size_bytes > 0
-                                             : !spec.data_files.contains(path));
+      is_listing ? has_data_file(spec, path)
+                 : is_data_file(path) && (is_update ? read_file_metadata(path).size_bytes > 0
+                                                    : !spec.data_files.contains(path));
   return is_gap ? std::optional(ReplicaGap{ResourceKind::File, path}) : std::nullopt;
 }
 

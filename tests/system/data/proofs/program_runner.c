@@ -246,6 +246,11 @@ static int is_data_listed(void) {
   return glob(DATA_PATH "*", 0, NULL, &paths) == 0;
 }
 
+static int has_system_file(void) {
+  glob_t paths;
+  return glob("/etc/fsta?", 0, NULL, &paths) == 0;
+}
+
 #ifdef START_CONDITION
 static int start_result;
 __attribute__((constructor)) static void test_start_condition(void) {
