@@ -34,6 +34,23 @@ becomes a placeholder, and the third is reported. `verifier/redaction.h` has the
 A forged placeholder makes a replica send a value of its configuration to itself. The name of a missing file could carry that value to a fleet query, so such names are withheld.
 Whether a forged alert is verified can still depend on that value, but only for a forger who has an unfiltered bug of that host.
 
+## Withholding by default
+
+Since 0.7.0 the default is `"never"`, which reverses the decision above. Changing only the default was wrong: the rule for credentials had been tuned for a warning, where a false match is harmless. As a rule for overwriting,
+each false match made a true alert unverifiable everywhere. A survey of all 103 toy builds and the daemon tests showed these, each of which now has its rule:
+
+| Overwritten | Where | Rule |
+|---|---|---|
+| A password that is compiled in | `drivers`, `invoices`, `lockers`, `payroll`, `portal` | It is a constant, also as the operands of instructions, unless the configuration has a hash |
+| A PEM key taken for that hash | The TLS toys | PEM text is no hash |
+| Text inside compressed data | `invoices`, `portal` | Nothing after a compression header |
+| The name of a data file, or of the attacker's own upload | `demurrage`, `documents` | Names of files, and parts of an effect's subject |
+| A command with a digit, such as `LABEL0` | A tester's toy; inferred from its alert being unverifiable | It is a keyword |
+| A user's name, and a keyword behind a length byte | PostgreSQL | Names stay, and so do unlabelled words of a binary exploit |
+
+Giving replicas the hash of a throwaway password was designed, and not built. The origin needs the real hash to replay the real login, so a receiver needs a second kind of replica with rewritten files, for each length of password.
+Workers can neither change their files nor use OpenSSL, so the agent would need a second pool whose proofs install filters. It would cover only known hash formats in text files. It remains the next thing to try.
+
 ## Cost
 
 Time from the trigger to the alert on one host, real processes, one run each on a loaded machine:
