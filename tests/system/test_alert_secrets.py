@@ -126,7 +126,7 @@ def test_hashed_password_is_withheld_by_default(start_hosts, password):
     assert receiver.get_service_status()["refuted_check_count"] == 0
 
 
-@pytest.mark.xfail(reason="see docs/known-issues.md")
+@pytest.mark.xfail(raises=AssertionError, reason="see docs/known-issues.md")
 def test_other_host_verifies_an_exploit_behind_a_hashed_password(start_hosts):
     accounts = [make_hashed_account(PASSWORD)] * 2
     origin, receiver = start_hosts("password_login.c", accounts, "-DIS_HASHED")
@@ -150,6 +150,21 @@ def test_status_shows_a_withheld_login_before_any_alert(start_hosts, account, fl
     assert run_session(host.port, b"LOGIN " + PASSWORD, b"crate") == [b"OK", b"OK"]
     wait_until(lambda: host.run("service", "test", "toy", "--recent", check=False).returncode == 0)
     assert host.get_service_status()["replica_test"] == expected
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="see docs/known-issues.md")
+def test_alert_omits_a_password_of_the_program(create_cluster):
+    toy = load_all_toys()["drivers"]
+    (host,) = create_cluster(1, toy)
+    run_toy_session(toy, host.port, toy.build_trigger())
+    assert b"toy-password" not in export_raised_alert(host)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="see docs/known-issues.md")
+def test_alert_does_not_disclose_the_length_of_a_password(start_hosts):
+    (origin,) = start_hosts("password_login.c", [b"password " + PASSWORD])
+    run_session(origin.port, b"LOGIN " + PASSWORD, TRIGGER)
+    assert b"LOGIN " + b"A" * len(PASSWORD) + b"\n" not in export_raised_alert(origin)
 
 
 def test_traced_proof_omits_the_earlier_requests(start_hosts):
