@@ -95,7 +95,12 @@ bool has_credential_label(ByteView message, ByteRange previous, ByteRange value)
   return labelled && labelled->overlaps(value);
 }
 
-bool is_name_label(ByteView word) {
+bool is_name_label(ByteView message, ByteRange label) {
+  // In "LOGIN user PASSWORD", that word is itself the name.
+  if (message.substr(label.end).starts_with(' ') && label.begin > 0 &&
+      message[label.begin - 1] == ' ')
+    return false;
+  const ByteView word = label.slice(message);
   constexpr auto kLabels = std::to_array<ByteView>({"database", "dbname", "user", "username"});
   return word.size() <= kMaxLabelBytes && std::ranges::count(kLabels, to_lower_case(word)) > 0;
 }
@@ -138,7 +143,7 @@ void add_message_values(const ReplayScript& script, std::size_t message_index,
       values.push_back({{message_index, range},
                         is_labelled,
                         !is_labelled && is_keyword(message, range, line_start),
-                        is_name_label(previous.slice(message)),
+                        is_name_label(message, previous),
                         is_in_text_lines(message, range)});
     }
     previous = range;
