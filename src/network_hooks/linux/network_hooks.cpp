@@ -65,6 +65,14 @@ class LoadedNetworkHooks final : public NetworkHooks {
     return channel;
   }
 
+  Result<> set_activated_ports(std::uint32_t service_id,
+                               const std::vector<ActivatedPort>& ports) override {
+    const std::scoped_lock lock(mutex_);
+    const auto entry = relays_.find(service_id);
+    if (entry == relays_.end()) return make_error("service_id={} is not attached", service_id);
+    return entry->second.set_activated_ports(ports);
+  }
+
   void detach_service(std::uint32_t service_id) override {
     programs_->remove_service(service_id);
     std::unique_lock lock(mutex_);

@@ -76,6 +76,9 @@ class NetworkHooks {
   // its capture and its gate. The guard finds later sockets and namespaces through the channel.
   [[nodiscard]] virtual Result<FileDescriptor> attach_service(
       const NetworkAttachment& attachment) = 0;
+  // Replaces NetworkAttachment::activated_ports, and keeps the channel.
+  [[nodiscard]] virtual Result<> set_activated_ports(std::uint32_t service_id,
+                                                     const std::vector<ActivatedPort>& ports) = 0;
   // Held input flows, which takes at most 5 s for each namespace. Idempotent.
   virtual void detach_service(std::uint32_t service_id) = 0;
 };

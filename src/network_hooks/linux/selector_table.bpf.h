@@ -75,13 +75,16 @@ static __always_inline int is_entry_in_use(const struct SelectorEntry* entry) {
 struct EntryFilter {
   __u32 owner_id;
   __u32 cgroup_id;
-  __u32 min_service_id;  // kForeignOwner has the service ID 0.
+  __u32 min_service_id;  // For an enumeration by ID. kForeignOwner has the service ID 0.
   __u32 needs_socket;
   __u64 tags;  // From get_packet_tags. One must be the verdict of the entry's service.
 };
 
-// Returns 0 for an entry that the filter rejects, and otherwise its owner_id below a rank. An open
-// socket precedes a closed one, a service precedes another program, and lower IDs come first.
+// The parts of an entry's rank. Below them, a service precedes another program, and lower IDs come
+// first.
+enum { kExactAddressRank = 1 << kServiceIdBitCount, kOpenSocketRank = 2 << kServiceIdBitCount };
+
+// Returns 0 for an entry that the filter rejects, and otherwise its owner_id below its rank.
 GLOBAL_FUNCTION __u64 rank_entry(const struct SelectorEntry* entry,
                                  const struct EntryFilter* filter) {
   if (!entry || !filter) return 0;
@@ -96,7 +99,7 @@ GLOBAL_FUNCTION __u64 rank_entry(const struct SelectorEntry* entry,
   const struct AttachmentRecord* attachment =
       bpf_map_lookup_elem(&network_attachments, &service_id);
   if (filter->tags && !(attachment && contains_verdict(filter->tags, attachment))) return 0;
-  return (has_socket << kServiceIdBitCount | -service_id % kServiceIdLimit) << 32 | owner_id;
+  return (has_socket * kOpenSocketRank | -service_id % kServiceIdLimit) << 32 | owner_id;
 }
 
 GLOBAL_FUNCTION __u64 find_best_entry(const struct Selector* selector,
@@ -111,7 +114,8 @@ GLOBAL_FUNCTION __u64 find_best_entry(const struct Selector* selector,
 
 // Returns the owner_id of the best entry for the address or for its family's wildcard, or 0.
 static __always_inline __u32 select_owner(struct SelectorKey key, struct EntryFilter filter) {
-  const __u64 best = find_best_entry(bpf_map_lookup_elem(&network_selectors, &key), &filter, 0);
+  __u64 best = find_best_entry(bpf_map_lookup_elem(&network_selectors, &key), &filter, 0);
+  if (best && !filter.min_service_id) best |= (__u64)kExactAddressRank << 32;
   set_wildcard(&key, is_ipv4_address(key.address));
   return find_best_entry(bpf_map_lookup_elem(&network_selectors, &key), &filter, best);
 }

@@ -56,11 +56,8 @@ Result<bool> register_sockets(const KernelPrograms& programs, std::uint32_t atta
 Result<> reserve_ports(const KernelPrograms& programs, std::uint32_t attachment_id,
                        const NetworkNamespace& network, std::span<const ActivatedPort> ports) {
   std::vector<SelectorKey> keys;
-  for (const auto& [protocol, address, port] : ports) {
+  for (const auto& [protocol, address, port] : ports)
     keys.push_back(make_selector_key(network, protocol, address, port));
-    if (address == kIpv6Wildcard)
-      keys.push_back(make_selector_key(network, protocol, kIpv4Wildcard, port));
-  }
   TOCSIN_RETURN_IF_ERROR(programs.set_reservations(attachment_id, keys));
   if (keys.empty()) return {};
   TOCSIN_ASSIGN_OR_RETURN(servers, list_server_sockets(network.get_diagnostics_socket()));

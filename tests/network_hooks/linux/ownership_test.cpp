@@ -57,6 +57,39 @@ TEST_F(KernelOwnership, holds_no_client_of_a_program_in_the_other_family) {
   EXPECT_EQ(count_queued_packets(), 0U);
 }
 
+TEST_F(KernelOwnership, holds_no_connection_that_reuses_an_ended_one_of_another_program) {
+  start_sharing_service("0.0.0.0");
+  attach_service();
+  close_gate();
+  const FileDescriptor own_listener = std::exchange(service_socket_, bind_socket("127.0.0.1"));
+  const SocketAddress source = *to_socket_address({"127.0.0.1", kPort + 1});
+  const SocketAddress destination = *to_socket_address(settings_.listen);
+  for (int count = 0; count < 2; ++count) {
+    FileDescriptor client = open_socket(Protocol::Tcp, source);
+    run_until([&] { return bind(client.get(), source.data(), source.size()) == 0; });
+    std::ignore = connect(client.get(), destination.data(), destination.size());
+    TestConnection connection{{io_context_, std::move(client)}, accept_from_guard()};
+    connection.exchange_messages();
+    connection.service.close();  // It enters TIME_WAIT.
+    EXPECT_EQ(connection.client.receive_until_end(), "");
+  }
+  EXPECT_EQ(count_queued_packets(), 0U);
+}
+
+TEST_F(KernelOwnership, holds_input_for_a_socket_whose_address_is_reserved_later) {
+  attach_service();
+  close_gate();
+  service_socket_ = bind_socket("0.0.0.0");
+  FileDescriptor other = bind_socket("::");
+  require_value(hooks_->set_activated_ports(kServiceId, {{IPPROTO_TCP, kIpv4Wildcard, kPort}}));
+  const TestSocket client = connect_client();
+  wait_for_counter(&GuardCounters::held_count);
+  EXPECT_FALSE(has_service_input());
+  std::swap(service_socket_, other);
+  settings_.listen.address = "::1";
+  open_connection().exchange_messages();
+}
+
 TEST_F(KernelOwnership, holds_no_datagram_of_a_successor_on_the_wildcard) {
   use_udp();
   start_attached_service();
@@ -158,6 +191,34 @@ TEST_F(KernelOwnership, screens_the_broadcasts_that_another_program_receives_too
   for (std::size_t index = 0; index < kCount; ++index) send_datagram("127.255.255.255", "request");
   EXPECT_EQ(await_datagrams(service_socket_, kCount).size(), kCount);
   EXPECT_EQ(await_datagrams(other, kCount).size(), kCount);
+}
+
+TEST_F(KernelOwnership, screens_a_broadcast_for_each_of_two_services) {
+  use_udp();
+  std::vector<FileDescriptor> sockets;
+  for (const Service& service : configure_two_services()) {
+    select_service(service);
+    attach_selected_service();
+    sockets.push_back(bind_socket("0.0.0.0", attachment_.cgroup_directory));
+    report_service_start();
+    add_exact_filter({"EXPLOIT of " + settings_.name});
+  }
+  open_gate();
+  for (const char* payload : {"EXPLOIT of toy", "EXPLOIT of toy_2", "request"})
+    send_datagram("127.255.255.255", payload);
+  for (const FileDescriptor& socket : sockets)
+    EXPECT_THAT(await_datagrams(socket, 1), ElementsAre("request"));
+}
+
+TEST_F(KernelOwnership, keeps_the_firewall_mark_of_a_screened_packet) {
+  if (!is_kernel_at_least("5.18")) GTEST_SKIP() << "a verdict can set only the mark";
+  run_shell(
+      "nft 'add table inet host; add chain inet host early { type filter hook input priority 0; };"
+      "add chain inet host late { type filter hook input priority 2000; };"
+      "add rule inet host early meta mark set 7; add rule inet host late meta mark != 7 drop'");
+  start_attached_service();
+  add_exact_filter({"EXPLOIT\n"});
+  open_connection().exchange_messages();
 }
 
 TEST_F(KernelOwnership, passes_only_the_replies_to_a_query_from_a_chosen_port) {
