@@ -44,20 +44,18 @@ class StallDetector {
 bool has_half_full_buffer(int diagnostics_socket, const PortSet& ports, StallDetector& stalls) {
   const std::uint16_t port = ports.size() == 1 ? *ports.begin() : 0;
   return !ports.empty() &&
-         std::ranges::any_of(
-             list_receivers(diagnostics_socket, Protocol::Udp, port, /*has_handshakes=*/false),
-             [&](const SocketStatus& socket) {
-               return ports.contains(socket.port) && !stalls.is_stalled(socket) &&
-                      socket.used_capacity > socket.capacity / 2;
-             });
+         std::ranges::any_of(list_receivers(diagnostics_socket, Protocol::Udp, port),
+                             [&](const SocketStatus& socket) {
+                               return ports.contains(socket.port) && !stalls.is_stalled(socket) &&
+                                      socket.used_capacity > socket.capacity / 2;
+                             });
 }
 
 // Of the fullest listener. A handshake whose SYN-ACK has had no answer in time does not count.
 std::int64_t count_free_slots(int diagnostics_socket, const PortSet& ports, StallDetector& stalls) {
   std::int64_t slot_count = kMaxPacedIdCount;
   if (ports.empty()) return slot_count;
-  const auto sockets =
-      list_receivers(diagnostics_socket, Protocol::Tcp, 0, /*has_handshakes=*/true);
+  const auto sockets = list_receivers(diagnostics_socket, Protocol::Tcp, 0, TcpScope::Handshakes);
   std::map<std::uint16_t, std::int64_t> handshake_counts;
   for (const SocketStatus& socket : sockets) {
     if (socket.kind == SocketStatus::Kind::Handshake && !socket.has_retransmitted)

@@ -137,12 +137,26 @@ void PacketQueue::send_verdicts() {
   verdicts_.clear();
 }
 
-void PacketQueue::repeat_all_packets() {
+// A packet that arrives after the last read keeps its message. Repeating it too would make the
+// verdict on that message fail, and the guard would inject a duplicate.
+void PacketQueue::repeat_all_packets(std::uint32_t last_packet_id) {
+  struct {
+    nlmsghdr header;
+    nfgenmsg queue;
+    nlattr attribute;
+    std::uint32_t packet_id;
+  } message{};
   for (std::uint32_t count = 0; count <= kMaxQueueLength; ++count) {
-    if (recv(socket_->get(), nullptr, 0, MSG_TRUNC | MSG_DONTWAIT) < 0 && errno != ENOBUFS) break;
+    if (recv(socket_->get(), &message, sizeof(message), MSG_DONTWAIT) < 0) {
+      if (errno != ENOBUFS) break;
+    } else if (message.header.nlmsg_type != NLMSG_ERROR &&
+               message.attribute.nla_type == NFQA_PACKET_HDR &&
+               static_cast<std::int32_t>(ntohl(message.packet_id) - last_packet_id) > 0) {
+      last_packet_id = ntohl(message.packet_id);
+    }
   }
   setsockopt(socket_->get(), SOL_SOCKET, SO_RCVBUFFORCE, &kRepeatBufferBytes, sizeof(int));
-  add_verdict_for_all(NF_REPEAT);
+  add_verdict(NFQNL_MSG_VERDICT_BATCH, last_packet_id, NF_REPEAT);
   send_verdicts();
   setsockopt(socket_->get(), SOL_SOCKET, SO_RCVBUFFORCE, &kSocketBufferBytes, sizeof(int));
 }

@@ -35,7 +35,8 @@ class PacketQueue {
   void send_verdicts();
 
   // For a new reader: each packet without a verdict is delivered again, once.
-  void repeat_all_packets();
+  // last_packet_id is from a read_usage just before.
+  void repeat_all_packets(std::uint32_t last_packet_id);
 
   // The calling thread must be in the queue's network namespace.
   [[nodiscard]] Result<QueueUsage> read_usage() const;

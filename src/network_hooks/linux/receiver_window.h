@@ -7,8 +7,7 @@
 #include "platform/linux/network/socket_status.h"
 #include "platform/socket_queues.h"
 
-// How much released input a socket can take. A part of its capacity stays free for the input that
-// passes in the kernel meanwhile.
+// How much released input a socket can take.
 namespace tocsin {
 
 [[nodiscard]] inline std::optional<SocketStatus> query_flow_socket(int diagnostics_socket,
@@ -23,7 +22,7 @@ namespace tocsin {
   return std::max<std::size_t>(estimate_datagram_buffer_bytes(datagram.payload_length), 2304);
 }
 
-// For one burst of datagrams.
+// For one burst of datagrams. It takes half of the free buffer, because their sizes are estimates.
 class DatagramWindow {
  public:
   // pending_bytes are released, and may not have reached the socket yet.

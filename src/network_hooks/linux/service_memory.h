@@ -157,6 +157,7 @@ struct AcceptLimits {
   __u32 max_connections_per_minute;
 };
 
+// NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): it separates cache lines.
 struct ServiceControl {
   struct ServicePolicy policy;
   __u32 handled_request_number;  // The loader writes it. See RelayRequest.

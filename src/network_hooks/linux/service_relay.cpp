@@ -161,7 +161,10 @@ void ServiceRelay::activate_service(std::uint16_t port) {
 void ServiceRelay::start_guard(const RelayRequest& request) {
   confirm_request(request);  // Before the guard can read the number of an earlier one.
   std::atomic_ref(maps_.control->queues_all_input).store(1);
-  for (auto& [cookie, queue] : queues_) queue.packets.repeat_all_packets();
+  for (auto& [cookie, queue] : queues_) {
+    const Result<QueueUsage> usage = queue.network->read_queue_usage(queue.packets);
+    if (usage) queue.packets.repeat_all_packets(usage->last_packet_id);
+  }
   std::atomic_ref(maps_.control->queues_all_input).store(0);
   send_reply({RelayReply::Type::Memory, maps_.record.main_block_count, 0, request.id},
              std::array{maps_.memory.get()});

@@ -217,6 +217,22 @@ TEST_F(KernelRelease, delivers_all_segments_of_a_client_whose_socket_has_gone) {
   }
 }
 
+TEST_F(KernelRelease, delivers_the_held_requests_before_a_blocked_one) {
+  start_attached_service();
+  start_screening();
+  TestConnection connection = open_connection();
+  const SegmentSender sender(connection.client, kPort);
+  close_gate();
+  sender.send_segment(0, "first\n");
+  sender.send_segment(6, "second\n");
+  sender.send_segment(13, "TRIGGER\n");
+  sender.send_segment(0, "first\nsecond\nTRIGGER\n");  // As Linux retransmits them.
+  wait_for_counter(&GuardCounters::held_count, 4);
+  open_gate();
+  EXPECT_EQ(connection.service.receive_bytes(13), "first\nsecond\n");
+  wait_for_counter(&GuardCounters::blocked_count);
+}
+
 TEST_F(KernelRelease, screens_all_held_input_however_long_the_backlog_takes) {
   use_udp();
   start_attached_service();
@@ -324,6 +340,23 @@ TEST_F(KernelRelease, paces_a_detachment_although_another_socket_is_never_read) 
     ASSERT_EQ(receive_datagram(), std::to_string(number));
 }
 
+TEST_F(KernelRelease, paces_new_datagrams_until_the_service_has_read_the_released_ones) {
+  use_udp();
+  start_attached_service();
+  set_receive_buffer(service_socket_.get(), 1);  // It takes one at a time.
+  close_gate();
+  TestSocket client = connect_client();
+  const Bytes padding(2000, 'x');
+  send_held_input(client, "held" + padding);
+  open_gate();
+  run_until([&] { return has_service_input(); });
+  for (int count = 0; count < 20; ++count) open_gate();  // The guard has long been idle by then.
+  client.send_bytes("new" + padding);
+  ASSERT_EQ(read_network_counter("RcvbufErrors"), 0U);
+  EXPECT_EQ(receive_datagram(), "held" + padding);
+  EXPECT_EQ(receive_datagram(), "new" + padding);
+}
+
 TEST_F(KernelRelease, keeps_released_datagrams_while_the_service_restarts) {
   use_udp();
   start_attached_service();
@@ -358,6 +391,30 @@ TEST_F(KernelRelease, serves_an_exempt_client_while_held_input_fills_the_quota) 
   EXPECT_GT(get_status().counters.dropped_datagram_count, 0U);
   EXPECT_THAT(get_status().screening_warnings,
               testing::Contains(testing::HasSubstr("memory limit")));
+}
+
+TEST_F(KernelRelease, leaves_memory_for_other_sockets_if_one_is_never_read) {
+  use_udp();
+  const FileDescriptor unread_socket = open_service_socket(Protocol::Udp, {"127.0.0.2", kPort});
+  const ChildProcess process = hold_socket(unread_socket);
+  set_receive_buffer(unread_socket.get(), 1);
+  start_attached_service();
+  add_exact_filter({"EXPLOIT\n"});
+  guard_->set_screening_policy(settings_.name, {.is_checked = true});
+  TestSocket client = connect_client("127.0.0.9");
+  settings_.listen.address = "127.0.0.2";
+  for (int count = 0; count < 2; ++count) connect_client("127.0.0.9").send_bytes("unread");
+  wait_for_counter(&GuardCounters::screened_frame_count, 2);
+  const TimePoint stall_time = get_current_time() + milliseconds(1100);
+  run_until([&] { return get_current_time() > stall_time; });
+  for (std::uint64_t count = 3; count < 450; ++count) {
+    connect_client("127.0.0.9").send_bytes(Bytes(60000, 'x'));
+    wait_for_status([&](const auto& status) {
+      return status.counters.screened_frame_count + status.counters.queue_overflow_count >= count;
+    });
+  }
+  client.send_bytes("request");
+  EXPECT_EQ(receive_datagram(), "request");
 }
 
 TEST_F(KernelRelease, screens_the_old_connections_of_a_draining_service_and_holds_new_ones) {

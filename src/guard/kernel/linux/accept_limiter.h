@@ -1,6 +1,7 @@
 #pragma once
 
-#include <vector>
+#include <algorithm>
+#include <deque>
 
 #include "guard/kernel/linux/relay_client.h"
 
@@ -12,45 +13,55 @@ class AcceptLimiter {
  public:
   explicit AcceptLimiter(const AcceptLimits& limits) : limits_(limits) {}
 
-  [[nodiscard]] bool has_limit() const {
-    return limits_.max_connection_count > 0 || limits_.max_connections_per_minute > 0;
-  }
-
-  // Half of the connections stay free for older ones, and for instances that have yet to exit.
-  [[nodiscard]] bool has_capacity(const RelayClient& relay, TimePoint current_time) {
-    if (current_time < next_release_time_) return false;
-    if (limits_.max_connection_count == 0) return true;
-    std::erase_if(connections_, [&](const Connection& connection) {
-      if (!relay.has_handled_request(connection.request_number)) return false;
-      const std::optional<SocketStatus> socket = relay.query_socket(connection.location);
-      return !socket || socket->kind == SocketStatus::Kind::Listener || socket->is_closed ||
-             current_time > connection.release_time + kMaxCountedDuration;
-    });
-    return 2 * connections_.size() < limits_.max_connection_count;
-  }
-
-  void add_connection(const FlowLocation& location, std::uint32_t request_number,
-                      TimePoint current_time) {
-    if (limits_.max_connection_count > 0)
-      connections_.push_back({location, request_number, current_time});
+  // If it returns true, the caller must accept the SYN at `location` as its next request.
+  [[nodiscard]] bool reserve_capacity(const RelayClient& relay, const FlowLocation& location,
+                                      TimePoint current_time) {
+    if (limits_.max_connection_count == 0 && limits_.max_connections_per_minute == 0) return true;
+    if (current_time < next_release_time_ ||
+        (request_number_ && relay.has_channel() && !relay.has_handled_request(*request_number_)))
+      return false;
+    request_number_.reset();
+    if (!has_free_instance(relay, location, current_time)) {
+      next_release_time_ = current_time + kPollInterval;
+      return false;
+    }
+    release_times_.push_back(current_time);
+    request_number_ = relay.get_last_request_number() + 1;
     if (const std::uint32_t rate = limits_.max_connections_per_minute; rate > 0)
       next_release_time_ = current_time + kMinuteWithMargin / rate;
+    return true;
   }
 
  private:
-  struct Connection {
-    FlowLocation location;
-    std::uint32_t request_number;
-    TimePoint release_time;
-  };
+  static constexpr Duration kPollInterval = std::chrono::milliseconds(10);
+  static constexpr Duration kMinuteWithMargin = std::chrono::seconds(70);
+  // systemd counts an instance until it has handled its exit, which can be this long after the end
+  // of its connection.
+  static constexpr Duration kExitDelay = std::chrono::milliseconds(500);
 
-  // Longer sessions would have overlapped without a closure too.
-  static constexpr Duration kMaxCountedDuration = std::chrono::seconds(5);
-  static constexpr Duration kMinuteWithMargin = std::chrono::seconds(75);
+  [[nodiscard]] bool has_free_instance(const RelayClient& relay, const FlowLocation& location,
+                                       TimePoint current_time) {
+    while (!release_times_.empty() && release_times_.front() + kExitDelay < current_time)
+      release_times_.pop_front();
+    if (limits_.max_connection_count == 0) return true;
+    const std::size_t open_count =
+        std::ranges::count_if(list_receivers(relay.get_diagnostics_socket(location), Protocol::Tcp,
+                                             location.flow.service_port, TcpScope::Connections),
+                              [](const SocketStatus& socket) {
+                                return socket.kind == SocketStatus::Kind::Handshake
+                                           ? !socket.has_retransmitted
+                                           : socket.kind == SocketStatus::Kind::Connection;
+                              });
+    const std::size_t exiting_count =
+        std::min<std::size_t>(release_times_.size(), (limits_.max_connection_count + 3) / 4);
+    return open_count + exiting_count < limits_.max_connection_count;
+  }
 
   const AcceptLimits& limits_;
-  std::vector<Connection> connections_;
+  std::deque<TimePoint> release_times_;
   TimePoint next_release_time_;
+  std::optional<std::uint32_t>
+      request_number_;  // Of the latest release, until it has taken effect.
 };
 
 }  // namespace tocsin

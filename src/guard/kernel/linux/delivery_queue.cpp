@@ -18,6 +18,9 @@ constexpr Duration kDatagramOrderTimeout = seconds(10);
 constexpr Duration kConnectionOrderTimeout = seconds(2);
 constexpr std::size_t kOrderedDatagramBytes = 4096;  // An Ethernet frame, with its overhead.
 constexpr std::size_t kMinOrderedCount = 256;
+constexpr std::size_t kMinSpareBytes = std::size_t{4} << 20;
+constexpr Duration kStallTimeout = seconds(1);
+constexpr Duration kMaxSettlingDuration = seconds(5);
 // A socket can close this long before the agent reports the end of the service.
 constexpr Duration kStopReportDelay = seconds(1);
 // The first request of a released connection follows within this time, and has waited too.
@@ -67,16 +70,16 @@ DeliveryQueue::~DeliveryQueue() {
 }
 
 // Every socket on the port gets a broadcast, so the look-up can return another program's.
-std::optional<SocketStatus> DeliveryQueue::find_receiver(const QueuedPacket& packet) const {
+std::optional<SocketStatus> DeliveryQueue::find_receiver(Protocol protocol,
+                                                         const FlowLocation& location) const {
   const auto is_own = [this](const SocketStatus& socket) {
     return load_shared(control_.receiver_cookies[socket.cookie % kReceiverCookieCount]) ==
            socket.cookie;
   };
-  const std::optional<SocketStatus> found = relay_.query_receiver(packet);
-  if (!found || packet.get_protocol() != Protocol::Udp || is_own(*found)) return found;
+  const std::optional<SocketStatus> found = relay_.query_receiver(protocol, location);
+  if (!found || protocol != Protocol::Udp || is_own(*found)) return found;
   std::vector<SocketStatus> sockets =
-      list_receivers(relay_.get_diagnostics_socket(packet.get_location()), Protocol::Udp,
-                     found->port, /*has_handshakes=*/false);
+      list_receivers(relay_.get_diagnostics_socket(location), Protocol::Udp, found->port);
   const auto has_same_cgroup = [&](const SocketStatus& socket) {
     return socket.cgroup_id == found->cgroup_id;
   };
@@ -90,7 +93,8 @@ std::optional<SocketStatus> DeliveryQueue::find_receiver(const QueuedPacket& pac
 
 void DeliveryQueue::add_packet(QueuedPacket packet) {
   packet.approve(service_.screening_generation);
-  const std::optional<SocketStatus> socket = find_receiver(packet);
+  const std::optional<SocketStatus> socket =
+      find_receiver(packet.get_protocol(), packet.get_location());
   insert_packet(std::move(packet), socket);
 }
 
@@ -98,9 +102,18 @@ void DeliveryQueue::insert_packet(QueuedPacket packet, const std::optional<Socke
   const FlowLocation location = packet.get_location();
   Receiver& receiver = receivers_[{location.namespace_cookie, packet.get_protocol(),
                                    location.flow.service_port, socket ? socket->cookie : 0}];
-  if (receiver.find_first_packet() == nullptr) timer_.start();
-  if (packet.get_protocol() == Protocol::Udp)
+  receiver.last_location = location;
+  if (receiver.find_first_packet() == nullptr) {
+    receiver.progress_time = get_current_time();
+    timer_.start();
+  }
+  if (packet.get_protocol() == Protocol::Udp) {
+    // A socket that is not read must leave memory for the input of the others.
+    if (socket && !packet.was_held() && relay_.get_spare_bytes() < kMinSpareBytes &&
+        get_current_time() > receiver.progress_time + kStallTimeout)
+      return relay_.record_lost_datagram(LossCause::MemoryLimit);
     return insert_by_arrival(receiver.datagrams, std::move(packet));
+  }
   receiver.abandoned_requests.erase_request(location.flow);
   receiver.requests.add_request(std::move(packet));
 }
@@ -128,12 +141,27 @@ void DeliveryQueue::deliver_packets() {
   if ((is_recent || ordered_count > 0) && !relay_.confirm_requests(burst_number_) && is_recent)
     return timer_.start(kPollInterval);
   for (auto& [key, receiver] : receivers_) deliver_burst(key, receiver, current_time);
-  std::erase_if(receivers_, [](const auto& entry) {
-    return entry.second.find_first_packet() == nullptr && entry.second.connection_window.is_empty();
+  std::erase_if(receivers_, [&](const auto& entry) {
+    const auto& [key, receiver] = entry;
+    const Protocol protocol = std::get<Protocol>(key);
+    if (receiver.find_first_packet() != nullptr) return false;
+    if (!is_settling(protocol, receiver, current_time))
+      return receiver.connection_window.is_empty();
+    if (protocol == Protocol::Tcp) start_ordering(protocol);
+    return false;
   });
   const bool is_idle = relay_.has_handled_request(relay_.get_last_request_number());
   const bool is_ordering = end_ordering(is_idle ? ordered_count : 0);
   if (is_ordering || !receivers_.empty()) timer_.start_if_idle(kPollInterval);
+}
+
+bool DeliveryQueue::is_settling(Protocol protocol, const Receiver& receiver,
+                                TimePoint current_time) const {
+  if (!receiver.max_ordered_count || current_time > receiver.progress_time + kMaxSettlingDuration)
+    return false;
+  if (protocol == Protocol::Udp && !relay_.has_handled_request(burst_number_)) return true;
+  const std::optional<SocketStatus> socket = find_receiver(protocol, receiver.last_location);
+  return socket && socket->used_capacity > socket->capacity / 8;
 }
 
 // New datagrams may pass the guard once all earlier ones have reached their sockets. The kernel has
@@ -182,12 +210,12 @@ void DeliveryQueue::deliver_burst(const Key& key, Receiver& receiver, TimePoint 
   // Before the query, so that a datagram that arrives meanwhile is counted.
   const std::size_t pending_bytes =
       protocol == Protocol::Udp ? relay_.estimate_pending_bytes(port) : 0;
-  std::optional<SocketStatus> socket = find_receiver(*packet);
+  std::optional<SocketStatus> socket = find_receiver(protocol, packet->get_location());
   // After a restart the packets move to the queues of the new sockets.
   while (socket && socket->cookie != socket_cookie) {
     insert_packet(receiver.take_first_packet(), socket);
     if ((packet = find_valid_packet(receiver, current_time)) == nullptr) return;
-    socket = find_receiver(*packet);
+    socket = find_receiver(protocol, packet->get_location());
   }
   if (!socket) {
     if (!receiver.absence_time) receiver.absence_time = current_time;
@@ -211,6 +239,7 @@ void DeliveryQueue::deliver_datagrams(Receiver& receiver, DatagramWindow window,
   while (const QueuedPacket* packet = find_valid_packet(receiver, current_time)) {
     if (!window.reserve_capacity(packet->get_header())) break;
     receiver.take_first_packet().accept();
+    receiver.progress_time = current_time;
   }
   if (!is_release || relay_.get_last_request_number() == previous_number) return;
   burst_time_ = current_time;
@@ -228,17 +257,17 @@ void DeliveryQueue::deliver_connections(Receiver& receiver, const SocketStatus& 
     const bool is_abandoned = first_packet->is_abandoned(current_time);
     const Share share = is_ordered ? Share::Whole : Share::Half;
     if (!window.has_capacity(listener, is_abandoned ? Share::Quarter : share) ||
-        !accept_limiter_.has_capacity(relay_, current_time))
+        !accept_limiter_.reserve_capacity(relay_, first_packet->get_location(), current_time))
       return;
     QueuedPacket packet = receiver.take_first_packet();
     if (packet.was_held() && !is_abandoned)
       service_.screening.handle_backlog_release(kFirstRequestDelay);
     const FlowLocation location = packet.get_location();
+    receiver.progress_time = current_time;
     packet.advance_timestamp(current_time);
     packet.accept();
-    const std::uint32_t request_number = relay_.get_last_request_number();
-    window.add_handshake(location.flow, location.interface_index, request_number, current_time);
-    accept_limiter_.add_connection(location, request_number, current_time);
+    window.add_handshake(location.flow, location.interface_index, relay_.get_last_request_number(),
+                         current_time);
   }
 }
 

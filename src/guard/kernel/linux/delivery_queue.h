@@ -49,6 +49,8 @@ class DeliveryQueue {
     // While a release lasts. If new input has made the queue that long, it exceeds what the socket
     // takes, and the release would never end.
     std::optional<std::size_t> max_ordered_count;
+    TimePoint progress_time;                // When it was last empty, or delivered a packet.
+    FlowLocation last_location;             // Of its latest packet.
     std::optional<TimePoint> absence_time;  // Since when the first packet has no socket.
 
     [[nodiscard]] const QueuedPacket* find_first_packet() const;
@@ -57,7 +59,11 @@ class DeliveryQueue {
     [[nodiscard]] bool continue_release();
   };
 
-  [[nodiscard]] std::optional<SocketStatus> find_receiver(const QueuedPacket& packet) const;
+  [[nodiscard]] std::optional<SocketStatus> find_receiver(Protocol protocol,
+                                                          const FlowLocation& location) const;
+  // Whether its socket is still filled by a release, so that ordinary input could overflow it.
+  [[nodiscard]] bool is_settling(Protocol protocol, const Receiver& receiver,
+                                 TimePoint current_time) const;
   void insert_packet(QueuedPacket packet, const std::optional<SocketStatus>& socket);
   void deliver_packets();
   void deliver_burst(const Key& key, Receiver& receiver, TimePoint current_time);

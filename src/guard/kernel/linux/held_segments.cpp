@@ -14,8 +14,8 @@ void HeldSegments::add_segment(QueuedPacket packet) {
   are_all_replaceable_ &= is_replaceable;
   last_arrival_time_ = packet.get_arrival_time();
   if (!is_reset) packet.sample_clock(clock_);
-  const Key key(is_reset, header.sequence - first_sequence_, header.payload_length,
-                (header.tcp_flags & kTcpFin) != 0);
+  const Key key(is_reset, header.sequence + header.payload_length - first_sequence_,
+                header.payload_length, (header.tcp_flags & kTcpFin) != 0);
   const auto entry = packets_.find(key);
   if (entry == packets_.end()) {
     packets_.emplace(key, std::move(packet));
@@ -30,14 +30,12 @@ void HeldSegments::add_segment(QueuedPacket packet) {
     earlier_copy.accept_prefix(0);
 }
 
-std::vector<QueuedPacket> HeldSegments::take_segments(TimePoint current_time) {
+std::vector<QueuedPacket> HeldSegments::take_segments(TimePoint current_time, bool should_merge) {
   const std::optional<std::uint32_t> timestamp =
       are_all_replaceable_ ? clock_.estimate_timestamp(current_time) : clock_.get_first_timestamp();
   std::vector<QueuedPacket> segments;
   for (auto& [key, packet] : std::exchange(packets_, {})) {
-    // The client retransmits only its first segment. From an acknowledgement of the others alone,
-    // it would take the wait for its round-trip time.
-    if (!segments.empty() && segments.back().append_segment(packet)) continue;
+    if (should_merge && !segments.empty() && segments.back().append_segment(packet)) continue;
     if (timestamp) packet.set_timestamp(*timestamp);
     segments.push_back(std::move(packet));
   }

@@ -15,15 +15,16 @@ class HeldSegments {
 
   void add_segment(QueuedPacket packet);
   // Returns them in the order of the stream, with the resets last, and with one timestamp.
-  // Adjacent ones are merged.
-  [[nodiscard]] std::vector<QueuedPacket> take_segments(TimePoint current_time);
+  // should_merge applies append_segment to adjacent ones.
+  [[nodiscard]] std::vector<QueuedPacket> take_segments(TimePoint current_time, bool should_merge);
 
   [[nodiscard]] const QueuedPacket& get_first_segment() const { return packets_.begin()->second; }
   [[nodiscard]] TimePoint get_start_time() const { return start_time_; }
   [[nodiscard]] TimePoint get_last_arrival_time() const { return last_arrival_time_; }
 
  private:
-  // Whether it is a reset, its offset from first_sequence_, its payload's length, and its FIN.
+  // Whether it is a reset, its end from first_sequence_, its payload's length, and its FIN. So a
+  // retransmission that joins several requests follows their own segments.
   using Key = std::tuple<bool, std::int32_t, std::uint32_t, bool>;
 
   std::map<Key, QueuedPacket> packets_;  // Empty only after take_segments.

@@ -41,7 +41,7 @@ class Attachment {
         reader_(service, ports, rings, relay.get_tls_secrets()),
         holder_(
             service, relay, rings.get_control(),
-            [this](const QueuedPacket& packet) { return admit_packet(packet) == Admission::Hold; },
+            [this](const QueuedPacket& packet) { return admit_packet(packet); },
             std::bind_front(&Attachment::pass_input, this)) {}
 
   CaptureReader& get_reader() { return reader_; }

@@ -22,12 +22,14 @@ constexpr Duration kRemainingInputDelay = seconds(1);
 }  // namespace
 
 PacketHolder::PacketHolder(ServiceContext& service, RelayClient& relay, ServiceControl& control,
-                           std::function<bool(const QueuedPacket&)> must_hold,
+                           std::function<Admission(const QueuedPacket&)> admit_packet,
                            std::function<void(QueuedPacket)> pass_input)
     : service_(service),
       relay_(relay),
       control_(control),
-      must_hold_(std::move(must_hold)),
+      admit_packet_(std::move(admit_packet)),
+      must_hold_(
+          [this](const QueuedPacket& packet) { return admit_packet_(packet) == Admission::Hold; }),
       pass_input_(std::move(pass_input)),
       delivery_queue_(service, relay, control,
                       {must_hold_, std::bind_front(&PacketHolder::return_input, this)}),
@@ -124,7 +126,9 @@ void PacketHolder::release_segments(const FlowKey& flow) {
   auto entry = segments_.extract(flow);
   if (!entry) return;
   service_.screening.handle_backlog_release(kRemainingInputDelay);
-  for (QueuedPacket& packet : entry.mapped().take_segments(get_current_time()))
+  // Without a framing, screening can separate a request from a later exploit only by their packets.
+  const bool should_merge = admit_packet_(entry.mapped().get_first_segment()) == Admission::Serve;
+  for (QueuedPacket& packet : entry.mapped().take_segments(get_current_time(), should_merge))
     pass_input_(std::move(packet));
 }
 
@@ -164,7 +168,9 @@ bool PacketHolder::is_service_listening(const QueuedPacket& packet, TimePoint cu
   const TimePoint failure_time(Duration(load_shared(control_.counters.server_failure_time_ns)));
   if (service_start_time_ < failure_time) return false;
   if (current_time < start_time + kExitDelay) return false;
-  if (current_time < start_time + kSurvivalPeriod && !relay_.query_receiver(packet)) return false;
+  if (current_time < start_time + kSurvivalPeriod &&
+      !relay_.query_receiver(Protocol::Tcp, packet.get_location()))
+    return false;
   if (service_start_time_ > crash_time || current_time > crash_time + kSurvivalPeriod)
     store_shared(control_.policy.recovery_time_ns, crash_time.time_since_epoch().count());
   return true;

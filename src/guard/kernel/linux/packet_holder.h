@@ -13,9 +13,9 @@ namespace tocsin {
 // packet goes on to screening or to the DeliveryQueue.
 class PacketHolder {
  public:
-  // must_hold tells whether input has to wait now. pass_input gets each released packet.
+  // admit_packet tells whether input has to wait now. pass_input gets each released packet.
   PacketHolder(ServiceContext& service, RelayClient& relay, ServiceControl& control,
-               std::function<bool(const QueuedPacket&)> must_hold,
+               std::function<Admission(const QueuedPacket&)> admit_packet,
                std::function<void(QueuedPacket)> pass_input);
   PacketHolder(const PacketHolder&) = delete;
   PacketHolder& operator=(const PacketHolder&) = delete;
@@ -30,7 +30,7 @@ class PacketHolder {
   void add_connection(QueuedPacket packet);
   // Call it before the kernel's gate opens, and release_input afterwards.
   void prepare_release();
-  // Releases the input for which must_hold no longer holds.
+  // Releases the input that need no longer wait.
   void release_input();
   // Releases the input that a new packet, which may pass, would overtake.
   void release_earlier_input(const QueuedPacket& packet);
@@ -56,6 +56,7 @@ class PacketHolder {
   ServiceContext& service_;
   RelayClient& relay_;
   ServiceControl& control_;
+  std::function<Admission(const QueuedPacket&)> admit_packet_;
   std::function<bool(const QueuedPacket&)> must_hold_;
   std::function<void(QueuedPacket)> pass_input_;
   DeliveryQueue delivery_queue_;

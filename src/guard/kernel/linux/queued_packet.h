@@ -68,6 +68,8 @@ class QueuedPacket {
 
   // Appends the payload and the FIN of the next segment of the stream, which then gets no verdict
   // of its own unless this one is repeated. Returns false and changes nothing if they do not fit.
+  // A client retransmits only its first segment, and from an acknowledgement of the others alone it
+  // would take their wait for its round-trip time.
   [[nodiscard]] bool append_segment(QueuedPacket& next);
   // These six are for TCP. The last three are for a SYN.
   [[nodiscard]] bool is_replaceable() const;

@@ -31,6 +31,10 @@ std::size_t get_cost(const PacketHeader& header) {
   return header.payload_length + kPacketOverheadBytes;
 }
 
+std::pair<MappedAddress, std::uint16_t> get_share_key(const PacketHeader& header) {
+  return {get_client_address(header.flow), header.flow.service_port};
+}
+
 std::uint32_t get_first_tail_number(const CaptureRings& rings) {
   const __u64 count = load_shared(rings.get_control().counters.packet_tail_count);
   return static_cast<std::uint32_t>(count) - kMaxUnqueuedTailCount;
@@ -71,7 +75,8 @@ Result<> RelayClient::open_channel(FileDescriptor channel) {
 // The queues' sockets still have the copies of the packets that the kernel has discarded.
 void RelayClient::close_channel() {
   if (!channel_.get_socket().is_valid()) return;
-  std::ignore = receive_replies();
+  while (receive_replies() == ChannelState::Readable) {
+  }
   receive_packets(kMaxPacketsAtClosure);
   set_watched(channel_.get_socket(), false);
   channel_.close();
@@ -110,12 +115,11 @@ std::optional<SocketStatus> RelayClient::query_socket(const FlowLocation& locati
                            location.interface_index);
 }
 
-std::optional<SocketStatus> RelayClient::query_receiver(const QueuedPacket& packet) const {
-  const FlowLocation location = packet.get_location();
-  return query_receiver_status(get_diagnostics_socket(location), packet.get_protocol(),
-                               get_client_endpoint(location.flow).data(),
-                               get_service_endpoint(location.flow).data(),
-                               location.interface_index);
+std::optional<SocketStatus> RelayClient::query_receiver(Protocol protocol,
+                                                        const FlowLocation& location) const {
+  return query_receiver_status(
+      get_diagnostics_socket(location), protocol, get_client_endpoint(location.flow).data(),
+      get_service_endpoint(location.flow).data(), location.interface_index);
 }
 
 void RelayClient::send_verdict(PacketCopy copy, PacketVerdict verdict) {
@@ -189,20 +193,23 @@ std::string RelayClient::get_error() const {
 
 void RelayClient::receive_messages() {
   if (!channel_.get_socket().is_valid()) return;
-  receive_replies() ? receive_packets(kMaxPacketsPerEvent) : close_channel();
+  receive_replies() != ChannelState::Closed ? receive_packets(kMaxPacketsPerEvent)
+                                            : close_channel();
 }
 
-bool RelayClient::receive_replies() {
+RelayClient::ChannelState RelayClient::receive_replies() {
   const std::span<char> buffer = service_.resources.transfer_buffer;
   std::vector<FileDescriptor> descriptors;
   const SocketResult<std::size_t> length = receive_some_with_descriptors(
       channel_.get_socket().get(), buffer, descriptors, /*may_block=*/false);
-  if (!length && length.error() == SocketError::WouldBlock) return true;
-  if (length.value_or(0) == 0) return false;
+  if (!length && length.error() == SocketError::WouldBlock) return ChannelState::Empty;
+  // A loader that closes with unread requests causes one error, which precedes its last replies.
+  if (!length && length.error() == SocketError::Reset) return ChannelState::Readable;
+  if (length.value_or(0) == 0) return ChannelState::Closed;
   std::vector<RelayReply> replies(*length / sizeof(RelayReply));
   std::memcpy(replies.data(), buffer.data(), replies.size() * sizeof(RelayReply));
   for (const RelayReply& reply : replies) handle_reply(reply, descriptors);
-  return true;
+  return ChannelState::Readable;
 }
 
 void RelayClient::handle_reply(const RelayReply& reply, std::vector<FileDescriptor>& descriptors) {
@@ -225,6 +232,13 @@ void RelayClient::handle_reply(const RelayReply& reply, std::vector<FileDescript
   if (reply.type != Type::QueueRemoved) return;
   if (const auto entry = queues_.extract(reply.namespace_cookie))
     set_watched(entry.mapped().socket, false);
+  // The loader has delivered them, so a later channel must not inject them.
+  std::erase_if(unconfirmed_datagrams_, [&](const UnconfirmedDatagram& datagram) {
+    const PacketCopy& copy = datagram.copy;
+    if (copy.namespace_cookie != reply.namespace_cookie || copy.is_discarded) return false;
+    release_capacity(copy.header);
+    return true;
+  });
 }
 
 void RelayClient::open_memory(const RelayReply& reply, const FileDescriptor& memory) {
@@ -355,7 +369,7 @@ bool RelayClient::reserve_capacity(const PacketHeader& header) {
   if (queued_bytes_ >= kMaxQueuedBytes &&
       (queued_bytes_ >= kMaxQueuedBytes + kReservedBytes || handlers_.must_hold(header)))
     return false;
-  std::size_t& client_bytes = client_bytes_[get_client_address(header.flow)];
+  std::size_t& client_bytes = client_bytes_[get_share_key(header)];
   if (queued_bytes_ >= kMaxQueuedBytes / 2 && client_bytes >= kMaxQueuedBytes / kClientShareDivisor)
     return false;
   client_bytes += get_cost(header);
@@ -364,7 +378,7 @@ bool RelayClient::reserve_capacity(const PacketHeader& header) {
 }
 
 void RelayClient::release_capacity(const PacketHeader& header) {
-  const auto entry = client_bytes_.find(get_client_address(header.flow));
+  const auto entry = client_bytes_.find(get_share_key(header));
   queued_bytes_ -= get_cost(header);
   if ((entry->second -= get_cost(header)) == 0) client_bytes_.erase(entry);
 }

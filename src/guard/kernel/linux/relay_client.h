@@ -25,8 +25,8 @@ namespace tocsin {
 // until the kernel has taken the verdict, and otherwise has the loader inject it.
 //
 // Bounds: waiting packets and those copies use at most kMaxQueuedBytes. Beyond half of that, one
-// client address gets a 64th. The excess is dropped. Held input leaves kReservedBytes more for the
-// input that may pass.
+// client address gets a 64th for each port. The excess is dropped. Held input leaves kReservedBytes
+// more for the input that may pass.
 class RelayClient {
  public:
   static constexpr std::size_t kMaxQueuedBytes = std::size_t{48} << 20;
@@ -72,7 +72,8 @@ class RelayClient {
   // The TCP connection with those addresses, or else their listener.
   [[nodiscard]] std::optional<SocketStatus> query_socket(const FlowLocation& location) const;
   // See query_receiver_status.
-  [[nodiscard]] std::optional<SocketStatus> query_receiver(const QueuedPacket& packet) const;
+  [[nodiscard]] std::optional<SocketStatus> query_receiver(Protocol protocol,
+                                                           const FlowLocation& location) const;
   [[nodiscard]] TlsSecrets& get_tls_secrets() { return tls_secrets_; }
   [[nodiscard]] bool has_channel() const { return channel_.get_socket().is_valid(); }
   // How much more can wait before any client's packets are dropped.
@@ -106,8 +107,9 @@ class RelayClient {
 
   void send_verdict(PacketCopy copy, PacketVerdict verdict);
   void receive_messages();
-  // Returns false once the loader's end has closed.
-  [[nodiscard]] bool receive_replies();
+  enum class ChannelState : std::uint8_t { Readable, Empty, Closed };
+  // Handles one message.
+  [[nodiscard]] ChannelState receive_replies();
   void handle_reply(const RelayReply& reply, std::vector<FileDescriptor>& descriptors);
   void open_memory(const RelayReply& reply, const FileDescriptor& memory);
   void add_queue(const RelayReply& reply, std::vector<FileDescriptor>& descriptors);
@@ -137,7 +139,7 @@ class RelayClient {
   std::vector<PacketCopy> orphaned_datagrams_;  // They wait for the next channel.
   std::uint32_t confirmed_number_ = 0;
   EventLoop::Timer copy_timer_;
-  std::map<MappedAddress, std::size_t> client_bytes_;
+  std::map<std::pair<MappedAddress, std::uint16_t>, std::size_t> client_bytes_;
   std::size_t queued_bytes_ = 0;
   LossWarnings loss_warnings_;
   TimePoint next_ping_time_;

@@ -238,8 +238,16 @@ bool ScreenedConnection::must_await_service_read(TimePoint current_time) {
 }
 
 void ScreenedConnection::accept_approved_packets() {
-  while (has_held_packet() && stream_.is_approved(held_packets_.begin()->first))
-    held_packets_.extract(held_packets_.begin()).mapped().accept();
+  const auto has_approved_packet = [this] {
+    return has_held_packet() && stream_.is_approved(held_packets_.begin()->first);
+  };
+  while (has_approved_packet()) {
+    QueuedPacket packet = std::move(held_packets_.extract(held_packets_.begin()).mapped());
+    while (packet.was_held() && has_approved_packet() &&
+           packet.append_segment(held_packets_.begin()->second))
+      held_packets_.erase(held_packets_.begin());
+    packet.accept();
+  }
 }
 
 // The frames before a rejected one may share its packet.

@@ -37,9 +37,6 @@ SocketStatus parse_status(const nlmsghdr* reply, Protocol protocol) {
   } else {
     const auto information = read_diagnostics_attribute<tcp_info>(reply, INET_DIAG_INFO);
     status.kind = summary.idiag_state == kTcpSynReceivedState ? Kind::Handshake : Kind::Connection;
-    status.is_closed = !status.has_descriptor && status.kind == Kind::Connection &&
-                       summary.idiag_state != kTcpEstablishedState &&
-                       summary.idiag_state != kTcpCloseWaitState;
     status.received_bytes = information.tcpi_bytes_received;
     status.unread_bytes = summary.idiag_rqueue;
     status.acknowledged_bytes = information.tcpi_bytes_acked;
@@ -52,9 +49,11 @@ SocketStatus parse_status(const nlmsghdr* reply, Protocol protocol) {
 }  // namespace
 
 std::vector<SocketStatus> list_receivers(int diagnostics_socket, Protocol protocol,
-                                         std::uint16_t port, bool has_handshakes) {
-  const std::uint32_t tcp_states =
-      1U << kTcpListenState | (has_handshakes ? 1U << kTcpSynReceivedState : 0);
+                                         std::uint16_t port, TcpScope scope) {
+  std::uint32_t tcp_states = 1U << kTcpListenState;
+  if (scope >= TcpScope::Handshakes) tcp_states |= 1U << kTcpSynReceivedState;
+  if (scope >= TcpScope::Connections)
+    tcp_states |= 1U << kTcpEstablishedState | 1U << kTcpCloseWaitState;
   std::vector<SocketStatus> sockets;
   for (const std::uint8_t family : {AF_INET, AF_INET6}) {
     DiagnosticsRequest request = make_diagnostics_request(protocol, family);
@@ -96,8 +95,8 @@ std::optional<SocketStatus> query_receiver_status(int diagnostics_socket, Protoc
                                  reinterpret_cast<const sockaddr*>(&peer), server, interface_index);
   }
   if (status) return status;
-  for (const SocketStatus& socket : list_receivers(
-           diagnostics_socket, protocol, ntohs(get_port(server)), /*has_handshakes=*/false)) {
+  for (const SocketStatus& socket :
+       list_receivers(diagnostics_socket, protocol, ntohs(get_port(server)))) {
     if (socket.is_bound_to_interface && (!status || socket.used_capacity > status->used_capacity))
       status = socket;
   }

@@ -26,7 +26,6 @@ struct SocketStatus {
   std::size_t used_capacity = 0;
   std::size_t capacity = 0;
   // The remaining members describe a connection.
-  bool is_closed = false;  // It has sent its FIN, and no process has it.
   std::uint64_t received_bytes = 0;
   std::size_t unread_bytes = 0;
   std::uint64_t acknowledged_bytes = 0;  // Of its output.
@@ -50,9 +49,16 @@ struct SocketStatus {
                                                                 const sockaddr* server,
                                                                 std::uint32_t interface_index);
 
-// Lists the UDP sockets, or the TCP listeners and, with has_handshakes, their handshakes. Those
-// cost a walk of the kernel's table of connections. A `port` of 0 matches all.
+// Each includes the previous ones. The last two cost a walk of the kernel's table of connections.
+enum class TcpScope : std::uint8_t {
+  Listeners,
+  Handshakes,
+  Connections,  // Those that have not ended their output.
+};
+
+// Lists the UDP sockets, or the TCP sockets of `scope`. A `port` of 0 matches all.
 [[nodiscard]] std::vector<SocketStatus> list_receivers(int diagnostics_socket, Protocol protocol,
-                                                       std::uint16_t port, bool has_handshakes);
+                                                       std::uint16_t port,
+                                                       TcpScope scope = TcpScope::Listeners);
 
 }  // namespace tocsin
