@@ -35,7 +35,8 @@ bool FilterCatalog::may_have_filters() const {
   if (has_alerts()) return true;
   const auto entries = context_.archive.list_entries();
   return !entries || std::ranges::any_of(*entries, [this](const AlertLogEntry& entry) {
-    return entry.key.service == service_ || !configured_services_.contains(entry.key.service);
+    return entry.key.service == service_ || former_names_.contains(entry.key.service) ||
+           !configured_services_.contains(entry.key.service);
   });
 }
 

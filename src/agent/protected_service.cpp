@@ -198,8 +198,8 @@ void ProtectedService::open_pending_backend() {
   is_partially_stopped_ = false;
   checked_start_time_ = service.start_time;
   has_early_crash_ = false;
-  send_checked_start();
   context_.guard.set_backend(config_.name, service.backend, service.build_flag, service.routes);
+  send_checked_start();
   catalog_.get_live_enforcement().set_backend_open(true);
   context_.events.write_event("service_started", {{"service", config_.name},
                                                   {"build_id", service.build_id.to_hex()},
@@ -229,9 +229,9 @@ std::optional<BuildId> ProtectedService::get_announced_build() const {
 void ProtectedService::send_checked_start() {
   if (config_.guard.data_path != DataPath::Kernel) return;
   const bool needs_check = catalog_.has_alerts() || has_early_crash_;
-  context_.guard.set_checked_start(config_.name,
-                                   needs_check ? checked_start_time_ : TimePoint::max(),
-                                   is_announced_ && !last_start_ && !needs_check);
+  context_.guard.set_checked_start(
+      config_.name, needs_check ? checked_start_time_.value_or(TimePoint()) : TimePoint::max(),
+      checked_start_time_ || (is_announced_ && !needs_check));
 }
 
 void ProtectedService::record_alert() {

@@ -214,8 +214,8 @@ class ProtectedService {
   Timer repair_timer_;               // Set while the pool has failed.
   std::string test_result_ = "untested";
   TimePoint gate_override_;
-  TimePoint checked_start_time_;  // RunningService::start_time of the latest served start.
-  bool is_announced_ = false;     // Without a pool, only until the next alert.
+  std::optional<TimePoint> checked_start_time_;  // RunningService::start_time, as last served.
+  bool is_announced_ = false;                    // Without a pool, only until the next alert.
   std::deque<std::function<void()>> early_events_;
   bool has_early_crash_ = false;
   WorkerPoolStatus earlier_pool_status_;  // For its counters.

@@ -12,9 +12,12 @@ using fleet_wire::ConfiguredService;
 using fleet_wire::ConfiguredServices;
 
 // Discovered ports are unknown here, so the unit or cgroup stands for them.
+bool is_known_by_target(const ServiceConfig& config) {
+  return config.guard.listen.port == 0 && config.target.is_set();
+}
+
 std::string describe_listener(const ServiceConfig& config) {
-  if (config.guard.listen.port == 0 && config.target.is_set())
-    return config.target.unit + config.target.cgroup;
+  if (is_known_by_target(config)) return config.target.unit + config.target.cgroup;
   return fmt::format("{} {}", to_string(config.guard.protocol), to_string(config.guard.listen));
 }
 
@@ -26,13 +29,16 @@ bool is_configured(const std::vector<ServiceConfig>& configs, const std::string&
 const ConfiguredService* find_predecessor(const ConfiguredServices& previous,
                                           const std::vector<ServiceConfig>& configs,
                                           const ServiceConfig& config) {
-  const ConfiguredService* renamed = nullptr;
+  const ConfiguredService* predecessor = nullptr;
   for (const ConfiguredService& service : previous.services()) {
-    if (service.name() == config.name) return &service;
-    if (service.listener() == describe_listener(config) && !is_configured(configs, service.name()))
-      renamed = &service;
+    const bool has_same_name = service.name() == config.name;
+    const bool has_same_listener = service.listener() == describe_listener(config);
+    if (has_same_listener && is_known_by_target(config)) return &service;
+    if (has_same_name ||
+        (predecessor == nullptr && has_same_listener && !is_configured(configs, service.name())))
+      predecessor = &service;
   }
-  return renamed;
+  return predecessor;
 }
 
 }  // namespace
@@ -52,7 +58,10 @@ std::map<std::string, std::set<std::string>> ServiceRenames::list_former_names(
       names = {predecessor->former_names().begin(), predecessor->former_names().end()};
       names.insert(predecessor->name());
     }
-    std::erase_if(names, [&](const std::string& name) { return is_configured(configs, name); });
+    // A unit keeps its filters also if its former name has passed to another one.
+    std::erase_if(names, [&](const std::string& name) {
+      return is_known_by_target(config) ? name == config.name : is_configured(configs, name);
+    });
   }
   return names_by_service;
 }

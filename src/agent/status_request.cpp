@@ -369,8 +369,10 @@ std::vector<std::string> list_service_warnings(const Agent& agent, const Protect
               service.get_ledger().describe_state(fleet_wire::INCONCLUSIVE));
   add_warning("screens all input because a variant passed its filter",
               service.get_screening().get_bypass_description());
-  add_warning("has a bug that no execution filter covers",
-              service.get_catalog().describe_lasting_gap());
+  if (service.get_pool() != nullptr) {  // Without a build no filter fits.
+    add_warning("has a bug that no execution filter covers",
+                service.get_catalog().describe_lasting_gap());
+  }
   add_warning("keeps a demoted filter because its check is inconclusive",
               service.get_reverifier().describe_stalled_check());
   const auto& execs = agent.get_incidents().get_unexplained_execs();

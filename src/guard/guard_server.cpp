@@ -45,7 +45,7 @@ Result<> set_backend(ServiceContext& service, const Command& command, FileDescri
         flag, flag_file.is_valid() ? SharedFlag::open_trusted(std::move(flag_file)) : nullptr);
     backend = address;
     service.gate.build_flag = std::move(flag);
-    service.gate.has_filters = service.gate.has_had_backend = true;
+    service.gate.has_filters = true;
     if (service.kernel_path != nullptr)
       service.kernel_path->handle_service_start(list_ports(command));
   }
@@ -108,8 +108,7 @@ Result<> execute_service_command(ServiceContext& service, const Command& command
       return {};
     case Command::kCheckedStart:
       service.gate.checked_start_time = TimePoint(Duration(command.checked_start().time_ns()));
-      service.gate.has_filters =
-          service.gate.has_had_backend || command.checked_start().needs_no_backend();
+      service.gate.has_filters = command.checked_start().has_filters();
       return {};
     case Command::kVerdict:
       service.screening.apply_verdict(command.verdict().screening_id(),

@@ -5,7 +5,13 @@ import os
 import pytest
 
 from harness.cluster import wait_until
-from tests.system.test_adopt import adopt_store, host, send_request, start_store  # noqa: F401
+from tests.system.test_adopt import (  # noqa: F401
+    adopt_store,
+    has_restart_policy,
+    host,
+    send_request,
+    start_store,
+)
 
 # flake8: noqa: F811
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="the units run as several users")
@@ -151,3 +157,18 @@ def test_root_agent_starts_a_loader_that_ends_with_the_last_attachment(host):
     host.run_shell(f"tocsin config reload -c {FLEET_CONFIG}")
     wait_until(lambda: "tocsin-loader" not in host.run_shell("ps -eo comm").stdout)
     host.wait_until_unloaded()
+
+
+def test_root_agent_starts_a_loader_that_outlives_it_only_for_an_enforced_service(host):
+    start_store(host)
+    host.run_shell("systemctl stop tocsin tocsin-loader")
+    start_second_agent(host, "root", 'unit = "store.service"')
+    wait_until(lambda: has_restart_policy(host))
+    # A loader in the background would end with the agent's unit.
+    host.run_shell("mkdir /sys/fs/cgroup/loader")
+    host.run_shell("pgrep -x tocsin-loader >/sys/fs/cgroup/loader/cgroup.procs")
+    host.close_gates("second")
+    host.run_shell("sleep 1; pgrep -x tocsin-loader")
+    host.run_shell("/usr/lib/tocsin/tocsin-loader --detach-all")
+    host.wait_until_unloaded()
+    assert send_request(host, "ping") == "ok"

@@ -48,6 +48,11 @@ void add_protection(json& description, const ServiceConfig& service, const json&
   description.update({{"name", service.name},
                       {"mode", to_string(service.guard.mode)},
                       {"is_protected", is_protected}});
+  // A directive may override the configured mode.
+  for (const json& status : agent_services) {
+    if (status.at("name") == service.name && status.contains("mode"))
+      description["mode"] = status.at("mode");
+  }
 }
 
 // Discovery knows each unit by its full name.

@@ -313,10 +313,10 @@ void GuardClient::set_backend(const std::string& service, const std::optional<En
 }
 
 void GuardClient::set_checked_start(const std::string& service, TimePoint start_time,
-                                    bool needs_no_backend) {
+                                    bool has_filters) {
   Command command = make_command(service);
   command.mutable_checked_start()->set_time_ns(start_time.time_since_epoch().count());
-  command.mutable_checked_start()->set_needs_no_backend(needs_no_backend);
+  command.mutable_checked_start()->set_has_filters(has_filters);
   implementation_->send_gate_command(command);
 }
 

@@ -72,9 +72,9 @@ class GuardClient final : public SessionCapture,
   void set_kernel_channel(const std::string& service, FileDescriptor channel);
 
   // For such a service: input waits while the kernel has recorded a later start than start_time,
-  // which may be of an unchecked build. With needs_no_backend the service has no filters to load,
-  // so its gate follows the lease before the first set_backend too.
-  void set_checked_start(const std::string& service, TimePoint start_time, bool needs_no_backend);
+  // which may be of an unchecked build. has_filters is as in Gate. set_backend sets it too, and
+  // a service without any alert can have it earlier.
+  void set_checked_start(const std::string& service, TimePoint start_time, bool has_filters);
 
   void get_status(std::function<void(Result<std::vector<GuardServiceStatus>>)> handler);
 

@@ -15,8 +15,7 @@ enum class Admission : std::uint8_t { Serve, Screen, Hold };
 // Decides whether a service may be served. It has deadlines and no timer, so it is closed at the
 // first check after a pause or a suspend, whatever became of the agent.
 struct Gate {
-  bool has_filters = false;  // The current agent has supplied the saved filters.
-  bool has_had_backend = false;
+  bool has_filters = false;      // The current agent has supplied the saved filters.
   TimePoint checked_start_time;  // See GuardClient::set_checked_start.
   TimePoint lease_deadline;
   TimePoint override_deadline;

@@ -354,7 +354,34 @@ void AttachmentTable::save_boot_exemptions(ServiceId service_id) {
     records_.at(service_id) = record;
 }
 
+// `systemctl daemon-reload` can change or add a unit's sockets, which systemd creates outside its
+// cgroup.
+void AttachmentTable::update_activated_ports() {
+  const auto has_unit = [](const auto& entry) { return !entry.second.unit().empty(); };
+  if (!network_hooks_ || std::ranges::none_of(records_, has_unit)) return;
+  const Result<std::uint64_t> load_time_us = SystemdClient::connect().and_then(
+      [](SystemdClient systemd) { return systemd.get_load_time_us(); });
+  if (!load_time_us || std::exchange(load_time_us_, *load_time_us) == *load_time_us) return;
+  for (auto& [service_id, record] : records_) {
+    loader_wire::Attachment located = record;
+    if (record.unit().empty() || !record.has_current_mode() ||
+        !locate_attachment(record.unit(), located))
+      continue;
+    loader_wire::Attachment updated = record;
+    *updated.mutable_activated_ports() = located.activated_ports();
+    if (updated.SerializeAsString() == record.SerializeAsString()) continue;
+    Result<> result =
+        network_hooks_->set_activated_ports(service_id, list_activated_ports(updated));
+    if (result) result = runtime_records_.save_record(service_id, updated);
+    if (result && record.service().is_enforced())
+      result = persistent_records_.save_record(service_id, updated);
+    if (result) record = updated;
+    if (!result) spdlog::error("service={}: {}", record.service().name(), result.error().message);
+  }
+}
+
 void AttachmentTable::repair_attachments() {
+  update_activated_ports();
   for (const auto& [service_id, record] : records_) save_boot_exemptions(service_id);
   drop_ins_.repair_files();
   if (!process_hooks_ || !process_hooks_->restore_links()) return;

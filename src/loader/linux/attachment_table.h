@@ -76,6 +76,7 @@ class AttachmentTable {
                                         const loader_wire::Attachment& record);
   [[nodiscard]] Result<> remove_enforcement(ServiceId service_id);
   void save_boot_exemptions(ServiceId service_id);
+  void update_activated_ports();
   void remove_gate_marker(const std::string& unit) const;
   [[nodiscard]] bool has_pinned_gate(ServiceId service_id) const;
   [[nodiscard]] Result<FileDescriptor> attach_hooks(ServiceId service_id, int network_namespace);
@@ -89,6 +90,7 @@ class AttachmentTable {
   AttachmentRecords records_;
   std::map<ServiceId, std::weak_ptr<void>> connection_tokens_;
   UnitDropIns drop_ins_{get_gate_marker_directory()};
+  std::uint64_t load_time_us_ = 0;  // Of systemd, at the last update_activated_ports.
   std::unique_ptr<ProcessHooks> process_hooks_;
   std::unique_ptr<NetworkHooks> network_hooks_;
   ServiceId last_service_id_ = 0;

@@ -27,6 +27,7 @@ typedef struct {
 } atomic_t;
 struct signal_struct {
   atomic_t live;  // The threads that have not begun to exit.
+  int nr_threads;
 };
 struct css_set;
 struct list_head {
@@ -154,6 +155,11 @@ static void report_user_signal(__u32 service_id) {
   report_event(service_id, kSignalEvent);
 }
 
+struct sigaction___flags {
+  unsigned long sa_flags;
+} __attribute__((preserve_access_index));
+enum { kSignalInfoFlag = 4, kResetHandlerFlag = 0x80000000 };  // SA_SIGINFO and SA_RESETHAND.
+
 // An abort, a bad branch and a fault without a handler are crashes at once. A runtime such as the
 // JVM recovers from other faults, so observe_exit decides about those.
 SEC("tp_btf/signal_deliver")
@@ -178,6 +184,12 @@ int BPF_PROG(observe_signal, int number, void* raw_info, struct k_sigaction* act
     event->signal_number = 0;
     return 0;
   }
+  // Such a handler only reports the crash, for which Redis takes seconds.
+  const __u64 report_flags = kSignalInfoFlag | kResetHandlerFlag;
+  struct ServerRecord* server = find_current_server(service_id);
+  if (server && (BPF_CORE_READ((struct sigaction___flags*)&action->sa, sa_flags) & report_flags) ==
+                    report_flags)
+    server->crash_time_ns = event->header.time_ns;
   const struct FaultSite site = {task->group_leader->start_time, event->registers.rip};
   const bool is_known = true;
   if (bpf_map_update_elem(&fault_sites, &site, &is_known, BPF_NOEXIST) == 0)
@@ -202,8 +214,10 @@ static __always_inline void report_handled_crash(__u32 service_id, struct task_s
   }
 }
 
-static __always_inline bool has_children(const struct task_struct___lineage* task) {
-  return BPF_CORE_READ(task, children.next) != &task->children;
+// Each thread has its own list, also while it exits.
+static __always_inline bool may_have_children(const struct task_struct___lineage* task) {
+  return BPF_CORE_READ(task, signal, nr_threads) > 1 ||
+         BPF_CORE_READ(task, children.next) != &task->children;
 }
 
 static __always_inline void set_start_time(__u32 service_id) {
@@ -230,7 +244,7 @@ int BPF_PROG(observe_exit, struct task_struct* task) {
     server->end_time_ns = bpf_ktime_get_ns();
     // No worker is left to read input, and a socket that systemd holds would keep it for the next
     // run.
-    if (!has_children((void*)bpf_get_current_task())) set_start_time(service_id);
+    if (!may_have_children((void*)bpf_get_current_task())) set_start_time(service_id);
   }
   return 0;
 }

@@ -1,0 +1,8 @@
+# Each detachment leaks an event ring
+
+- **Found by** an independent model tester at 0c3dafc4.
+- **Symptom.** 40 cycles left 42 rings of 128 KiB.
+- **Cause.** Nothing deleted the entry of `event_rings`.
+- **Fix.** The loader deletes it.
+- **Test.** `test_detachment_frees_the_event_ring`.
+- **Cost.** None known.
