@@ -242,9 +242,7 @@ Result<> SystemdClient::append_sockets(const std::string& socket_unit,
     }
     return value;
   };
-  std::uint32_t max_connection_count = read_limit("MaxConnections", 'u', 0U);
-  if (const std::uint32_t source_count = read_limit("MaxConnectionsPerSource", 'u', 0U))
-    max_connection_count = std::min(max_connection_count, source_count);
+  const std::uint32_t max_connection_count = read_limit("MaxConnections", 'u', 0U);
   const std::uint64_t interval_us = read_limit("TriggerLimitIntervalUSec", 't', std::uint64_t{0});
   const std::uint64_t burst_count = read_limit("TriggerLimitBurst", 'u', 0U);
   const auto max_connections_per_minute = static_cast<std::uint32_t>(
