@@ -23,6 +23,7 @@ server = socket.socket(fileno=3)
 while True:
     server.sendto(*server.recvfrom(64))
 """
+NO_RESTART_SETTINGS = "[Service]\nRestart=no"
 SERVER_STATUS_COMMAND = "cat /proc/$(pgrep -x redis-server -P 1)/status"
 PAUSE_SCRIPT = """until pgrep -f '[-]-record-spec' >/run/recorder; do :; done
 kill -STOP $(cat /run/recorder)"""
