@@ -243,14 +243,12 @@ TEST_F(KernelRelease, screens_all_held_input_however_long_the_backlog_takes) {
   while (clients.size() < kClientCount)
     clients.emplace_back(connect_client()).send_bytes("request");
   wait_for_counter(&GuardCounters::held_count, kClientCount);
-  is_screening_automatic_ = false;
+  // New input would spend its budget several times on so slow a replica.
+  replica_model_ = [](const ReplicaRun& run) {
+    std::this_thread::sleep_for(milliseconds(5));
+    return run_marker_replica(run);
+  };
   open_gate();
-  // New input would by then have spent its budget many times.
-  wait_for_status([&](const auto& status) {
-    return !status.screening_warnings.empty() || has_service_input();
-  });
-  is_screening_automatic_ = true;
-  for (ReplicaRun& run : shared_runs_) run.send_result(replica_model_(run));
   for (std::size_t count = 0; count < kClientCount; ++count)
     ASSERT_EQ(receive_datagram(), "request");
   EXPECT_EQ(get_status().counters.unscreened_frame_count, 0U);
@@ -369,7 +367,8 @@ TEST_F(KernelRelease, keeps_released_datagrams_while_the_service_restarts) {
   guard_->set_backend(settings_.name, std::nullopt);
   get_status();
   stop_service();
-  get_status();
+  const TimePoint restart_time = get_current_time() + milliseconds(50);
+  run_until([&] { return get_current_time() > restart_time; });
   start_service();
   report_service_start();
   EXPECT_EQ(receive_datagram(), "second");

@@ -183,7 +183,9 @@ TEST_F(KernelScreening, resets_a_client_whose_exploit_arrives_with_the_handshake
 TEST_F(KernelScreening, stops_an_exploit_however_it_is_segmented) {
   start_screened_service();
   const Bytes stream = "0123456789TRIGGER9876543210";
+  // Each reset waits for a reply to the passed input, so they are awaited together.
   std::deque<TestConnection> connections;
+  std::deque<Bytes> prefixes;
   for (std::uint32_t seed = 0; seed < 30; ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
     std::mt19937 generator(seed);
@@ -200,16 +202,13 @@ TEST_F(KernelScreening, stops_an_exploit_however_it_is_segmented) {
       sender.send_segment(offset, payload);
       if (generator() % 2 == 0) get_status();
     }
+    Bytes& prefix = prefixes.emplace_back();
     wait_for_status([&](const auto& status) {
+      int byte_count = 0;
+      ioctl(connection.service.get_descriptor(), FIONREAD, &byte_count);
+      if (byte_count > 0) prefix += connection.service.receive_bytes(byte_count);
       return status.counters.blocked_count + status.counters.conflict_count > seed;
     });
-  }
-  // Each reset waits for a reply to the passed input, so the service reads all connections first.
-  std::deque<Bytes> prefixes;
-  for (TestConnection& connection : connections) {
-    int byte_count = 0;
-    ioctl(connection.service.get_descriptor(), FIONREAD, &byte_count);
-    prefixes.push_back(byte_count > 0 ? connection.service.receive_bytes(byte_count) : "");
   }
   for (std::size_t seed = 0; seed < connections.size(); ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
