@@ -96,14 +96,14 @@ TEST_F(BenignRunsTest, a_parent_sees_a_real_stop_but_no_hold) {
 TEST_F(BenignRunsTest, threads_keep_loading_a_library_that_lacks_the_checked_code) {
   library_checks_[0].code_hash ^= 1;
   set_checks(library_checks_);
-  std::vector<std::future<void>> clients(4);
-  for (std::future<void>& client : clients) {
-    client = std::async(std::launch::async, [&] {
-      FixtureClient connection = connect_client();
-      for (int count = 0; count < 100; ++count)
-        ASSERT_TRUE(connection.run_command("stack_library", "benign"));
-    });
+  // The threads are detached one by one, and the busy one maps the library again meanwhile.
+  std::vector<FixtureClient> clients;
+  while (clients.size() < 32) {
+    clients.push_back(connect_client());
+    ASSERT_TRUE(clients.back().run_command("stack_memcpy", "benign"));
   }
+  for (const std::size_t index : {0, 16, 31})
+    ASSERT_TRUE(clients[index].run_command("time_command", "stack_library 30 "));
 }
 
 TEST_F(BenignRunsTest, a_vfork_child_from_before_the_filter_runs_its_program) {
@@ -169,18 +169,17 @@ TEST_F(BenignRunsTest, a_transfer_that_no_signal_has_ended_causes_no_stop) {
               testing::Optional(testing::AllOf(testing::Ge(0), testing::Lt(100))));
 }
 
-TEST_F(BenignRunsTest, a_program_that_is_overwritten_in_place_is_planned_again) {
-  ASSERT_THAT(set_checks(program_checks_), IsEmpty());
-  const Bytes original = require_value(read_file(program_));
-  const Bytes other = require_value(read_file(CheckedProcess::get_build_path("o0")));
-  for (const Bytes& content : {other, original}) {
-    service_.reset();
-    require_value(write_file(program_, content, 0755));
-    start_service();
-    EXPECT_TRUE(run_command("stack_memcpy", "benign"));
-    if (content == other) wait_for_detach(get_service_id());
-  }
-  expect_checked("stack_memcpy");
+TEST_F(BenignRunsTest, a_library_that_is_overwritten_in_place_is_planned_again) {
+  ASSERT_THAT(set_checks(library_checks_), IsEmpty());
+  const Bytes original = require_value(read_file(library_));
+  constexpr ByteView kReturnSeven = "\x6a\x07\x58\xc3";  // push 7; pop rax; ret
+  Bytes fixed = original;
+  fixed.replace(library_checks_[0].location.offset, kReturnSeven.size(), kReturnSeven);
+  require_value(write_file(library_, fixed));
+  EXPECT_EQ(run_command("stack_library", Bytes(600, 'B')), 7);
+  wait_for_detach(get_service_id());
+  require_value(write_file(library_, original));
+  expect_checked("stack_library");
 }
 
 TEST_F(BenignRunsTest, checks_a_renamed_program) {
