@@ -43,6 +43,21 @@ bool ExecGate::has_only_allowed_programs(const ExecCall& call) const {
   return std::ranges::all_of(std::span(names).subspan(has_interpreter ? 1 : 0), is_listed);
 }
 
+bool ExecGate::can_pause_call(CallRisk risk, ExecAction action) const {
+  std::size_t count = 0;
+  std::size_t total_bytes = 0;
+  for (const PausedCall& paused : paused_calls_) {
+    if (paused.risk != risk) continue;
+    ++count;
+    total_bytes += paused.call.path.size();
+    for (const std::string& argument : paused.call.arguments)
+      total_bytes += sizeof(std::string) + argument.size();
+  }
+  return count < kMaxPausedCallCount ||
+         (action == ExecAction::Fail && count < kMaxFailingCallCount &&
+          total_bytes < kMaxFailingCallBytes);
+}
+
 ExecAction ExecGate::admit_call(int task_id, const ExecCall& call, CallRisk risk,
                                 TimePoint current_time) {
   const auto released = std::ranges::find(paused_calls_, task_id, &PausedCall::task_id);
@@ -62,9 +77,7 @@ ExecAction ExecGate::admit_call(int task_id, const ExecCall& call, CallRisk risk
   }
   const ExecAction action =
       risk == CallRisk::High || risk == CallRisk::Suspect ? ExecAction::Fail : ExecAction::Run;
-  const std::size_t paused_count = std::ranges::count(paused_calls_, risk, &PausedCall::risk);
-  if (paused_count == (action == ExecAction::Fail ? kMaxFailingCallCount : kMaxPausedCallCount))
-    return action;
+  if (!can_pause_call(risk, action)) return action;
   if (action == ExecAction::Run && disconnection_time_ &&
       current_time >= *disconnection_time_ + kRunTimeout)
     return action;

@@ -20,9 +20,10 @@ enum class ExecAction : std::uint8_t { Run, Fail, Pause };
 // - The paused calls of each risk are limited in number. Further ones are decided at once.
 class ExecGate {
  public:
-  // For calls that run without a review, and for those that fail.
   static constexpr std::size_t kMaxPausedCallCount = 256;
+  // More can wait if they would fail without a review, within both of these limits.
   static constexpr std::size_t kMaxFailingCallCount = 4096;
+  static constexpr std::size_t kMaxFailingCallBytes = std::size_t{4} << 20;
   static constexpr std::size_t kMaxOpenQueryCount = 4;  // For each risk.
   // A late review only delays a call that runs without one, but is the only chance for the others.
   static constexpr Duration kRunTimeout = std::chrono::seconds(2);
@@ -82,6 +83,7 @@ class ExecGate {
   };
 
   [[nodiscard]] bool has_only_allowed_programs(const ExecCall& call) const;
+  [[nodiscard]] bool can_pause_call(CallRisk risk, ExecAction action) const;
   void send_queries(TimePoint current_time);
   void extend_deadlines(OpenQuery& open, TimePoint current_time);
 
