@@ -233,6 +233,19 @@ TEST_F(KernelRelease, delivers_the_held_requests_before_a_blocked_one) {
   wait_for_counter(&GuardCounters::blocked_count);
 }
 
+TEST_F(KernelRelease, delivers_the_end_of_a_screened_stream_without_its_retransmission) {
+  start_attached_service();
+  start_screening();
+  TestConnection connection = open_connection();
+  const SegmentSender sender(connection.client, kPort);
+  close_gate();
+  sender.send_segment(0, "held\n");
+  sender.send_segment(5, "", /*is_valid=*/true, TH_ACK | TH_FIN);
+  wait_for_counter(&GuardCounters::held_count, 2);
+  open_gate();
+  EXPECT_EQ(connection.service.receive_until_end(), "held\n");
+}
+
 TEST_F(KernelRelease, screens_all_held_input_however_long_the_backlog_takes) {
   use_udp();
   start_attached_service();
@@ -505,10 +518,10 @@ TEST_F(KernelRelease, holds_new_connections_while_a_crashed_server_still_has_its
     struct sigaction action {};
     action.sa_sigaction = [](int, siginfo_t*, void*) { kill(getpid(), SIGSTOP); };
     action.sa_flags = static_cast<int>(SA_SIGINFO | SA_RESETHAND);
-    sigaction(SIGABRT, &action, nullptr);
+    sigaction(SIGSEGV, &action, nullptr);
     prctl(PR_SET_PDEATHSIG, SIGKILL);
     kill(getpid(), SIGSTOP);
-    kill(getpid(), SIGABRT);
+    kill(getpid(), SIGSEGV);
     _exit(1);
   });
   waitpid(server_id, nullptr, WUNTRACED);

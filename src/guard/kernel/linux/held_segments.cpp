@@ -14,8 +14,9 @@ void HeldSegments::add_segment(QueuedPacket packet) {
   are_all_replaceable_ &= is_replaceable;
   last_arrival_time_ = packet.get_arrival_time();
   if (!is_reset) packet.sample_clock(clock_);
-  const Key key(is_reset, header.sequence + header.payload_length - first_sequence_,
-                header.payload_length, (header.tcp_flags & kTcpFin) != 0);
+  const std::uint32_t end_sequence =
+      header.sequence + header.payload_length + ((header.tcp_flags & kTcpFin) != 0 ? 1 : 0);
+  const Key key(is_reset, end_sequence - first_sequence_, header.payload_length);
   const auto entry = packets_.find(key);
   if (entry == packets_.end()) {
     packets_.emplace(key, std::move(packet));

@@ -23,9 +23,9 @@ class HeldSegments {
   [[nodiscard]] TimePoint get_last_arrival_time() const { return last_arrival_time_; }
 
  private:
-  // Whether it is a reset, its end from first_sequence_, its payload's length, and its FIN. So a
-  // retransmission that joins several requests follows their own segments.
-  using Key = std::tuple<bool, std::int32_t, std::uint32_t, bool>;
+  // Whether it is a reset, its end from first_sequence_ with any FIN, and its payload's length. So
+  // a retransmission that joins several requests follows their own segments.
+  using Key = std::tuple<bool, std::int32_t, std::uint32_t>;
 
   std::map<Key, QueuedPacket> packets_;  // Empty only after take_segments.
   std::uint32_t first_sequence_;
