@@ -23,7 +23,6 @@ server = socket.socket(fileno=3)
 while True:
     server.sendto(*server.recvfrom(64))
 """
-NO_RESTART_SETTINGS = "[Service]\nRestart=no"
 SERVER_STATUS_COMMAND = "cat /proc/$(pgrep -x redis-server -P 1)/status"
 PAUSE_SCRIPT = """until pgrep -f '[-]-record-spec' >/run/recorder; do :; done
 kill -STOP $(cat /run/recorder)"""
@@ -106,7 +105,8 @@ def test_socket_unit_queues_no_input_for_the_next_run(package_path, tmp_path):
         raise_alert(host)
         host.run("alert", "export", host.query("alert", "list")[0]["id"], "-o", "/run/alert")
         host.run("service", "adopt", UNIT, "--undo")
-        host.run_shell("systemctl stop tocsin; rm -r /var/lib/tocsin/data/*; systemctl start tocsin")
+        host.run_shell("systemctl stop tocsin; rm -r /var/lib/tocsin/data/*")
+        host.start_unit("tocsin")
         host.write_file("/etc/systemd/system/store.socket", "[Socket]\nListenDatagram=7000")
         host.write_file("/etc/systemd/system/store.service", ECHO_UNIT)
         host.write_file("/opt/server.py", ECHO_SOURCE)
