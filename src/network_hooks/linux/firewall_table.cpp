@@ -13,6 +13,7 @@
 #include <linux/netfilter/xt_bpf.h>
 #include <linux/netfilter/xt_socket.h>
 
+#include <algorithm>
 #include <bit>
 #include <cstring>
 #include <memory>
@@ -111,6 +112,10 @@ struct TableWriter {
   }
 
   void add_chain(const std::string& chain_name) const {
+    append_chain_message(NFT_MSG_NEWCHAIN, NLM_F_CREATE, chain_name);
+  }
+
+  void append_chain_message(int type, int flags, const std::string& chain_name) const {
     const std::unique_ptr<nftnl_chain, decltype(&nftnl_chain_free)> chain(nftnl_chain_alloc(),
                                                                           &nftnl_chain_free);
     nftnl_chain_set_str(chain.get(), NFTNL_CHAIN_TABLE, table_name.c_str());
@@ -121,7 +126,7 @@ struct TableWriter {
       nftnl_chain_set_u32(chain.get(), NFTNL_CHAIN_PRIO, kInputPriority);
     }
     MessageBuffer buffer{};
-    nlmsghdr* message = start_message(buffer, NFT_MSG_NEWCHAIN, family, NLM_F_CREATE);
+    nlmsghdr* message = start_message(buffer, type, family, flags);
     nftnl_chain_nlmsg_build_payload(message, chain.get());
     batch += get_message_bytes(*message);
   }
@@ -140,6 +145,12 @@ struct TableWriter {
       add_rule(get_chain_name(chain_number), {make_program_match(programs.service_id_bits.at(bit)),
                                               make_goto(get_chain_name(child))});
     }
+  }
+
+  void remove_branches(std::uint32_t chain_number) const {
+    flush_chain(get_chain_name(chain_number));
+    for (auto bit = std::bit_width(chain_number); bit < kServiceIdBitCount; ++bit)
+      append_chain_message(NFT_MSG_DELCHAIN, 0, get_chain_name(chain_number + (1U << bit)));
   }
 
   void flush_chain(const std::string& chain_name) const {
@@ -201,6 +212,7 @@ Result<FirewallTable> FirewallTable::create(StoredDescriptor socket,
 }
 
 Result<> FirewallTable::set_queue(std::uint32_t service_id, std::uint16_t queue_number) {
+  service_ids_.insert(service_id);
   const auto entry = chains_.find(service_id);
   if (entry != chains_.end() && entry->second == queue_number) return {};
   const bool has_other_queue = entry != chains_.end() && entry->second.has_value();
@@ -219,6 +231,28 @@ Result<> FirewallTable::set_queue(std::uint32_t service_id, std::uint16_t queue_
   TOCSIN_RETURN_IF_ERROR(commit_batch(batch));
   for (const std::uint32_t number : new_chains) chains_.try_emplace(number);
   chains_[service_id] = queue_number;
+  return {};
+}
+
+Result<> FirewallTable::remove_service(std::uint32_t service_id) {
+  if (service_ids_.erase(service_id) == 0) return {};
+  const auto is_needed = [&](std::uint32_t number) {
+    const std::uint32_t modulus = 1U << std::bit_width(number);
+    return number == 0 || std::ranges::any_of(service_ids_, [&](std::uint32_t id) {
+             return id % modulus == number;
+           });
+  };
+  std::vector<std::uint32_t> unused_chains;  // The highest first.
+  for (std::uint32_t number = service_id; !is_needed(number); number -= std::bit_floor(number))
+    unused_chains.push_back(number);
+  if (unused_chains.empty()) return {};
+  Bytes batch;
+  for (const int family : kFamilies) {
+    for (const std::uint32_t number : unused_chains)
+      TableWriter{batch, name_, family}.remove_branches(number);
+  }
+  TOCSIN_RETURN_IF_ERROR(commit_batch(batch));
+  for (const std::uint32_t number : unused_chains) chains_.erase(number);
   return {};
 }
 

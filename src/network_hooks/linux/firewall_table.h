@@ -3,6 +3,7 @@
 #include <array>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "common/bytes.h"
@@ -39,9 +40,10 @@ class FirewallTable {
   [[nodiscard]] static Result<FirewallTable> create(StoredDescriptor socket,
                                                     const MatchPrograms& programs);
 
-  // The rule stays after the service has gone, when no packet reaches it. Deleting a rule would
-  // make the next change wait for an RCU grace period.
   [[nodiscard]] Result<> set_queue(std::uint32_t service_id, std::uint16_t queue_number);
+  // Removes the chains that no other service needs. The next change then waits for an RCU grace
+  // period.
+  [[nodiscard]] Result<> remove_service(std::uint32_t service_id);
 
  private:
   FirewallTable(StoredDescriptor socket, const MatchPrograms& programs);
@@ -52,6 +54,7 @@ class FirewallTable {
   std::string name_;
   // The chains that have their branches, with the number of their queue.
   std::map<std::uint32_t, std::optional<std::uint16_t>> chains_;
+  std::set<std::uint32_t> service_ids_;
 };
 
 }  // namespace tocsin

@@ -85,6 +85,10 @@ class LoadedNetworkHooks final : public NetworkHooks {
     lock.lock();
     entry.mapped().remove_queues({});
     close_channel(entry.mapped());
+    entry = {};
+    for (const auto& [inode, cached_network] : namespaces_) {
+      if (const auto network = cached_network.lock()) network->remove_rules(service_id);
+    }
   }
 
  private:

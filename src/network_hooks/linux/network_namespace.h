@@ -18,6 +18,11 @@ class NetworkNamespace {
                                               const MatchPrograms& programs,
                                               const std::shared_ptr<DescriptorStore>& store);
 
+  // For a detached service. A failure leaves rules that no packet reaches.
+  void remove_rules(std::uint32_t service_id) {
+    if (firewall_) std::ignore = firewall_->remove_service(service_id);
+  }
+
   // `program` is query_connection. Corrects interface_index for a socket that is bound to another.
   [[nodiscard]] ConnectionState query_connection(int program, std::uint32_t attachment_id,
                                                  const FlowKey& flow,

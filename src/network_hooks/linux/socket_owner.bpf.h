@@ -13,6 +13,9 @@ struct {
   __type(value, struct SocketState);
 } network_sockets SEC(".maps");
 
+// Stands in for a state that the kernel cannot allocate, so that the socket stays gated.
+DEFINE_PINNED_MAP(network_spare_state, BPF_MAP_TYPE_PERCPU_ARRAY, __u32, struct SocketState, 1);
+
 static __always_inline const struct sock* get_kernel_socket(struct __sk_buff* skb) {
   return BPF_CORE_READ((struct sk_buff*)skb, sk);
 }
@@ -104,9 +107,15 @@ static __noinline struct SocketState* renew_socket_state(struct __sk_buff* skb,
   struct SocketState initial = {};
   classify_socket(skb, socket, &initial);
   if (!initial.attachment_id) return 0;
-  if (!state)
-    return bpf_sk_storage_get(&network_sockets, socket, &initial, BPF_SK_STORAGE_GET_F_CREATE);
-  initial.may_be_client = state->may_be_client && state->attachment_id == initial.attachment_id;
+  if (state) {
+    initial.may_be_client = state->may_be_client && state->attachment_id == initial.attachment_id;
+  } else {
+    state = bpf_sk_storage_get(&network_sockets, socket, &initial, BPF_SK_STORAGE_GET_F_CREATE);
+    if (state) return state;
+    const __u32 index = 0;
+    state = bpf_map_lookup_elem(&network_spare_state, &index);
+    if (!state) return 0;
+  }
   *state = initial;
   return state;
 }

@@ -34,6 +34,52 @@ TEST_F(KernelOwnership, holds_an_older_connection_of_a_listener_without_a_backlo
   EXPECT_FALSE(connection.service.has_input());
 }
 
+TEST_F(KernelOwnership, gates_a_socket_whose_state_the_kernel_cannot_allocate) {
+  start_service();
+  TestConnection connection = open_connection();
+  // Signature keys for other peers use up the socket's memory for options.
+  tcp_md5sig key{.tcpm_addr = {AF_INET}, .tcpm_keylen = 1};
+  for (std::uint32_t address = 1; setsockopt(connection.service.get_descriptor(), IPPROTO_TCP,
+                                             TCP_MD5SIG, &key, sizeof(key)) == 0;
+       ++address)
+    reinterpret_cast<sockaddr_in&>(key.tcpm_addr).sin_addr.s_addr = htonl(address);
+  if (errno != ENOMEM) GTEST_SKIP() << "the kernel lacks TCP_MD5SIG";
+  attach_service();
+  connection.exchange_messages();
+  close_gate();
+  const CaptureRings rings = map_service_memory();
+  hooks_.reset();
+  connection.client.send_bytes("dropped\n");
+  run_until([&] { return load_shared(rings.get_control().counters.backstop_drop_count) > 0; });
+  EXPECT_FALSE(connection.service.has_input());
+}
+
+TEST_F(KernelOwnership, removes_only_the_chains_of_detached_services) {
+  use_udp();
+  start_attached_service();
+  close_gate();
+  TestSocket client = connect_client();
+  send_held_input(client);
+  const Path listing_path = testbed_.pin_directory_.string() + ".chains";
+  const auto count_chains = [&] {
+    run_shell("nft list chains | grep -c chain >" + listing_path.string());
+    return require_value(read_file(listing_path));
+  };
+  const Bytes initial_count = count_chains();
+  // The service's chain has an ancestor and descendants among them.
+  const std::array<std::uint32_t, 5> service_ids = {1, 13, 6, 4095, 29};
+  for (int round = 0; round < 2; ++round) {
+    for (const std::uint32_t id : service_ids)
+      std::ignore = require_value(
+          hooks_->attach_service({id, testbed_.cgroup_root_ / "absent", true, 128 << 10}));
+    for (const std::uint32_t id : service_ids) hooks_->detach_service(id);
+    EXPECT_EQ(count_chains(), initial_count);
+    send_held_input(client);
+  }
+  open_gate();
+  EXPECT_EQ(await_datagrams(service_socket_, 3).size(), 3U);
+}
+
 TEST_F(KernelOwnership, holds_the_first_datagram_of_a_later_port_in_the_ephemeral_range) {
   start_attached_service();
   close_gate();
