@@ -5,10 +5,33 @@ import socket
 
 import pytest
 
+from harness.cluster import wait_until
 from tests.system.test_adopt import host, pytestmark  # noqa: F401
-from tests.system.test_unit_sockets import adopt_server
+from tests.system.test_unit_sockets import Client, adopt_server, list_ports
+from tests.system.test_unit_templates import INETD_SETTINGS, start_socket
 
 # flake8: noqa: F811
+
+
+def test_gate_follows_a_changed_port_of_a_socket_unit(host):
+    start_socket(host, INETD_SETTINGS)
+    host.run("service", "adopt", "depot-label@", "--apply", "--mode", "enforce")
+    host.run_shell(
+        """sed -i s/7000/7001/ /etc/systemd/system/depot-label.socket
+        systemctl daemon-reload; systemctl restart depot-label.socket"""
+    )
+    wait_until(lambda: list_ports(host) == ["[::]:7001"])
+
+    def is_captured():
+        assert Client(host, port=7001, request="box\n").read_reply() == "OK 3 Hull\n"
+        return host.get_service_status()["guard"]["input_bytes"] > 0
+
+    wait_until(is_captured)
+    host.close_gates()
+    client = Client(host, port=7001, request="box\n")
+    assert client.read_reply(0.5) == ""
+    host.start_unit("tocsin")
+    assert client.read_reply() == "OK 3 Hull\n"
 
 
 @pytest.mark.xfail(raises=TimeoutError, reason="the firewall holds a broadcast for all receivers")
@@ -39,6 +62,14 @@ while True:
         receiver.sendto(b"hello", ("127.255.255.255", 7000))
         receiver.settimeout(1)
         assert receiver.recv(64) == b"hello"
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="replicas lack a port that a request has opened")
+def test_port_of_a_control_command_becomes_a_screened_listener(host):
+    adopt_server(host, "tcp,,7000", replica={"startup_timeout": "2s"})
+    Client(host, request="tcp,,7001").read_reply()
+    wait_until(lambda: "7001" in str([host.get_status()["warnings"], list_ports(host)]))
+    assert "0.0.0.0:7001" in list_ports(host)
 
 
 def test_nft_lists_the_tables(host):
