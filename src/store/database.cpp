@@ -192,8 +192,10 @@ bool Database::is_read_only() const { return sqlite3_db_readonly(connection_.get
 bool Database::has_moved() const {
   int has_file_moved = 0;
   sqlite3_file_control(connection_.get(), "main", SQLITE_FCNTL_HAS_MOVED, &has_file_moved);
+  // SQLite resolves symlinks, and keeps the log beside the target.
+  const std::string resolved_path = sqlite3_db_filename(connection_.get(), "main");
   std::error_code error;
-  return has_file_moved != 0 || (!std::filesystem::exists(path_ + "-wal", error) && !error);
+  return has_file_moved != 0 || (!std::filesystem::exists(resolved_path + "-wal", error) && !error);
 }
 
 bool Database::has_read_failed() const {

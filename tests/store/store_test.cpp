@@ -297,6 +297,19 @@ TEST_F(StoreTest, opens_with_intact_records_only_and_writable_after_any_changed_
   }
 }
 
+TEST_F(StoreTest, commits_to_a_file_behind_a_symlink) {
+  store.reset();
+  const auto target_path = database_path.parent_path() / "target.db";
+  std::filesystem::rename(database_path, target_path);
+  std::filesystem::remove(database_path.string() + "-wal");
+  std::error_code error;
+  std::filesystem::create_symlink(target_path, database_path, error);
+  if (error || !std::filesystem::is_symlink(database_path))
+    GTEST_SKIP() << "cannot create a symlink: " << error.message();
+  reopen_store();
+  EXPECT_TRUE(store->commit_transaction(make_alert_transaction(store->allocate_sequence())));
+}
+
 TEST_F(StoreTest, confirms_no_commit_to_a_deleted_file) {
   for (const char* suffix : {"", "-wal"}) {
     commit_alerts(1);
