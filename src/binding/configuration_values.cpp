@@ -261,6 +261,10 @@ bool has_immediate_word(ByteView code, ByteView word) {
   return false;
 }
 
+bool has_compiled_word(ByteView code, ByteView data, ByteView word) {
+  return has_immediate_word(code, word) || data.find('\0' + Bytes(word) + '\0') != ByteView::npos;
+}
+
 std::uint32_t hash_fnv1a(ByteView bytes, std::uint32_t hash) {
   for (const char byte : bytes) hash = (hash ^ static_cast<std::uint8_t>(byte)) * 16777619;
   return hash;

@@ -56,6 +56,9 @@ struct ConfigurationValue {
 // Whether x86-64 code compares with `word`, or stores it, in the operands of adjacent instructions.
 [[nodiscard]] bool has_immediate_word(ByteView code, ByteView word);
 
+// The same, or `data` holds it as a whole C string. Unlike has_code_word, this finds numbers too.
+[[nodiscard]] bool has_compiled_word(ByteView code, ByteView data, ByteView word);
+
 // `hash` is that of the preceding bytes.
 [[nodiscard]] std::uint32_t hash_fnv1a(ByteView bytes, std::uint32_t hash = 2166136261);
 

@@ -99,9 +99,8 @@ bool CodeWords::is_program_word(ByteView word) {
 bool CodeWords::is_program_constant(ByteView word) {
   return std::ranges::any_of(std::span(files_).first(program_file_count_), [&](CodeFile& code) {
     if (has_word(code, word)) return true;
-    return code.elf && (binding::has_immediate_word(code.elf->get_section_content(".text"), word) ||
-                        code.elf->get_section_content(".rodata").find('\0' + Bytes(word) + '\0') !=
-                            ByteView::npos);
+    return code.elf && binding::has_compiled_word(code.elf->get_section_content(".text"),
+                                                  code.elf->get_section_content(".rodata"), word);
   });
 }
 

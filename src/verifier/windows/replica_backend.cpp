@@ -162,6 +162,16 @@ bool ReplicaBackend::is_code_word(ByteView word, bool /*includes_c_library*/) co
          std::ranges::any_of(spec.configuration_files, has_word);
 }
 
+bool ReplicaBackend::is_program_constant(ByteView word) const {
+  const auto has_constant = [&](const auto& entry) {
+    const auto& [path, file] = entry;
+    return !path.ends_with(".dll") &&
+           binding::has_compiled_word(*file.content, *file.content, word);
+  };
+  return is_program_word(word) ||
+         std::ranges::any_of(replicas_.get_spec().code_files, has_constant);
+}
+
 Result<std::unique_ptr<Replica>> ReplicaBackend::acquire_replica(const ReplayScript& script,
                                                                  ReplayConditions conditions) {
   Result<std::unique_ptr<Replica>> replica = replicas_.acquire();

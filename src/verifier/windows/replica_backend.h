@@ -29,6 +29,7 @@ class ReplicaBackend final : public ReplayBackend {
   }
   [[nodiscard]] std::vector<binding::ConfigurationText> list_configuration_texts() const override;
   [[nodiscard]] bool is_code_word(ByteView word, bool includes_c_library) const override;
+  [[nodiscard]] bool is_program_constant(ByteView word) const override;
   [[nodiscard]] const ReplicaSettings& get_settings() const override {
     return replicas_.get_spec().settings;
   }
