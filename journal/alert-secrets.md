@@ -36,7 +36,7 @@ Whether a forged alert is verified can still depend on that value, but only for 
 
 ## Withholding by default
 
-Since 0.7.0 the default is `"never"`, which reverses the decision above. Changing only the default was wrong: the rule for credentials had been tuned for a warning, where a false match is harmless. As a rule for overwriting,
+Since 0.7.0 the default, `"auto"`, withholds a hashed password, which reverses the decision above. Changing only the default was wrong: the rule for credentials had been tuned for a warning, where a false match is harmless. As a rule for overwriting,
 each false match made a true alert unverifiable everywhere. A survey of all 103 toy builds and the daemon tests showed these, each of which now has its rule:
 
 | Overwritten | Where | Rule |
@@ -47,6 +47,9 @@ each false match made a true alert unverifiable everywhere. A survey of all 103 
 | The name of a data file, or of the attacker's own upload | `demurrage`, `documents` | Names of files, and parts of an effect's subject |
 | A command with a digit, such as `LABEL0` | A tester's toy; inferred from its alert being unverifiable | It is a keyword |
 | A user's name, and a keyword behind a length byte | PostgreSQL | Names stay, and so do unlabelled words of a binary exploit |
+
+At first these rules applied to `"never"` itself, and a tester showed two passwords that 0.6.0 had withheld under it. So they have their own value. The same tester's exploit behind a date became unverifiable, so sequences of numbers stay.
+Publishing any value of which a variant also proves the bug was rejected: a hash of only a prefix, or of one part of the value, would then leak the password.
 
 Giving replicas the hash of a throwaway password was designed, and not built. The origin needs the real hash to replay the real login, so a receiver needs a second kind of replica with rewritten files, for each length of password.
 Workers can neither change their files nor use OpenSSL, so the agent would need a second pool whose proofs install filters. It would cover only known hash formats in text files. It remains the next thing to try.

@@ -15,4 +15,6 @@ The observer reads the queue at its scans, so nothing wakes it. An open counts i
 Wherever an event can have been missed, a signal counts as before: a replaced directory, a mounted file, an overflow, or no free group.
 
 The order of events is not used, because the kernel merges a process's second open into its first. So an edit that follows a reload before the next scan counts as read.
-A file that the service opens without using it, as Python does for a traceback, counts too.
+
+The first version trusted the opens alone. A tester broke it twice: a traceback opens the script, which gave a correct service a filter, and a reload through a kept descriptor or a short-lived child shows no open.
+So a script now needs both a signal and an open, and configuration needs either. An edited configuration file that a log's signal does not make the service read stays wrong, as in 0.6.0.

@@ -96,9 +96,10 @@ bool has_credential_label(ByteView message, ByteRange previous, ByteRange value)
 }
 
 bool is_name_label(ByteView message, ByteRange label) {
-  // In "LOGIN user PASSWORD", that word is itself the name.
-  if (message.substr(label.end).starts_with(' ') && label.begin > 0 &&
-      message[label.begin - 1] == ' ')
+  // In "LOGIN user PASSWORD" and "user:PASSWORD", that word is itself the name.
+  const ByteView separator = message.substr(label.end, 1);
+  const bool starts_line = label.begin == 0 || message[label.begin - 1] == '\n';
+  if (separator == " " ? !starts_line : ByteView("=\"\0", 3).find(separator) == ByteView::npos)
     return false;
   const ByteView word = label.slice(message);
   constexpr auto kLabels = std::to_array<ByteView>({"database", "dbname", "user", "username"});

@@ -74,6 +74,7 @@ enum class CredentialDisclosure : std::uint8_t {
   WhenNeeded,  // Only if no placeholder can stand for it.
   Never,       // Then no other host can check the alert.
   Always,      // Hosts before version 0.6.0 fill no placeholder.
+  Auto,        // Like Never, but values stay that are unlikely to be hashed passwords.
 };
 
 // What an operator can say about a service's replicas. Most services need none of it.
@@ -106,7 +107,7 @@ struct ReplicaSettings {
   // From the agent: absolute paths that a replay has tried to load. Those that are shared libraries
   // become part of the build, as if the live service had loaded them.
   std::vector<std::string> requested_libraries;
-  CredentialDisclosure credential_disclosure = CredentialDisclosure::Never;
+  CredentialDisclosure credential_disclosure = CredentialDisclosure::Auto;
   bool has_found_tls = false;  // A replica's first listener has answered a ClientHello.
   EffectPolicy effect_policy{};
 

@@ -1,6 +1,8 @@
 #include "verifier/redaction.h"
 
 #include <algorithm>
+#include <functional>
+#include <set>
 
 #include "binding/replica_login.h"
 #include "binding/request_values.h"
@@ -37,6 +39,35 @@ std::vector<binding::ConfigurationText> list_all_texts(const ReplayBackend& back
   std::vector<binding::ConfigurationText> texts = backend.list_configuration_texts();
   std::ranges::move(backend.list_shared_texts(), std::back_inserter(texts));
   return texts;
+}
+
+bool withholds_credentials(CredentialDisclosure disclosure) {
+  return disclosure == CredentialDisclosure::Never || disclosure == CredentialDisclosure::Auto;
+}
+
+// An array of small numbers also decodes as UTF-16LE, but to any characters of its range.
+bool resembles_words(ByteView wide_text) {
+  constexpr std::size_t kMinUnitCount = 8;
+  const std::size_t unit_count = wide_text.size() / 2;
+  std::size_t ascii_count = 0;
+  std::size_t word_count = 0;
+  std::set<char> high_bytes;
+  for (std::size_t offset = 0; offset < 2 * unit_count; offset += 2) {
+    const char low = wide_text[offset];
+    high_bytes.insert(wide_text[offset + 1]);
+    if (wide_text[offset + 1] != 0) continue;
+    if (!binding::is_text_byte(low)) return false;
+    ++ascii_count;
+    word_count += binding::is_word_byte(low) || low == ' ' ? 1 : 0;
+  }
+  return unit_count >= kMinUnitCount && high_bytes.size() <= 2 && ascii_count > 0 &&
+         5 * word_count >= 4 * ascii_count;
+}
+
+// A date, an address or a version.
+bool is_number_sequence(ByteView text) {
+  return text.find_first_not_of("0123456789-./") == ByteView::npos &&
+         std::ranges::count_if(text, std::not_fn(binding::is_digit)) >= 2;
 }
 
 struct Credential {
@@ -110,6 +141,7 @@ class Redactor {
       // Without a hash, a replica can accept only a password that its code holds.
       if (value.has_credential_label)
         return *has_digest || search_count > kMaxValueCount || !backend_.is_program_constant(text);
+      if (is_number_sequence(text) && !*has_digest) return false;
       // Most words that the exploit's own message needs are a part of the exploit.
       return position.message_index + 1 < script.messages.size() ||
              (value.is_in_text && (*has_digest || !backend_.get_settings().seed_data.empty()));
@@ -126,8 +158,7 @@ class Redactor {
     for (const RequestValue& value : list_values(script))
       add_value(script.messages, value, value.position);
     for (const auto& [position, text] : binding::list_wide_texts(script.messages)) {
-      // A few small binary numbers resemble such text, but have no ASCII letter or digit.
-      if (std::ranges::none_of(position.slice(script.messages), binding::is_word_byte)) continue;
+      if (!resembles_words(position.slice(script.messages))) continue;
       const ReplayScript narrow{{text}};
       for (const RequestValue& value : binding::list_request_values(narrow)) {
         const auto [begin, end] = value.position.range;
@@ -233,14 +264,15 @@ RedactedAlert redact_alert(Replayer& replayer, const Alert& alert, const Bug& bu
   const Redactor redactor(replayer.get_backend(), alert);
   ReplayScript script = to_script(alert);
   const bool has_configured_secret = redactor.add_placeholders(script, effects);
-  if (has_configured_secret && disclosure != CredentialDisclosure::Never &&
+  if (has_configured_secret && !withholds_credentials(disclosure) &&
       (disclosure == CredentialDisclosure::Always ||
        !proves_bug(replayer, replace_script(alert, script), alert, bug, known_bugs)))
     return {alert, /*may_hold_credential=*/true};
 
   bool has_credential = false;
   for (const Credential& credential : redactor.list_credentials(script, effects)) {
-    const bool is_withheld = credential.may_be_hashed && disclosure == CredentialDisclosure::Never;
+    const bool is_withheld = disclosure == CredentialDisclosure::Never ||
+                             (disclosure == CredentialDisclosure::Auto && credential.may_be_hashed);
     if (is_withheld) binding::add_empty_placeholder(script, credential.position);
     has_credential |= !is_withheld;
   }
@@ -250,7 +282,7 @@ RedactedAlert redact_alert(Replayer& replayer, const Alert& alert, const Bug& bu
 std::optional<ReplayScript> withhold_credentials(const ReplayBackend& backend,
                                                  ReplayScript script) {
   const ReplicaSettings& settings = backend.get_settings();
-  if (settings.credential_disclosure != CredentialDisclosure::Never || !settings.login.empty())
+  if (!withholds_credentials(settings.credential_disclosure) || !settings.login.empty())
     return std::nullopt;
   const Redactor redactor(backend, {.messages = script.messages});
   ReplayScript redacted = script;

@@ -8,8 +8,8 @@
 // - a constant of the build, which stays;
 // - a value of the configuration, which becomes a placeholder (binding/placeholders.h);
 // - unexplained, and so possibly a password that replicas hold only as a hash. By default it
-//   becomes a placeholder that no host can fill. It stays, and is reported, with another
-//   CredentialDisclosure, or if it is unlikely to be one (docs/alerts.md).
+//   becomes a placeholder that no host can fill. It stays, and is reported, if the
+//   CredentialDisclosure allows that (docs/alerts.md).
 namespace tocsin {
 
 struct RedactedAlert {

@@ -13,6 +13,7 @@ TEST(RequestValuesTest, tells_a_name_from_the_password_of_an_account_called_user
   EXPECT_TRUE(list_request_values({{"USER clerk\n"}}).back().is_name);
   EXPECT_TRUE(list_request_values({{"user\0clerk\0"s}}).back().is_name);
   EXPECT_FALSE(list_request_values({{"LOGIN user kingfisher\n"}}).back().is_name);
+  EXPECT_FALSE(list_request_values({{"LOGIN user:kingfisher\n"}}).back().is_name);
 }
 
 TEST(RequestValuesTest, narrows_wide_text) {

@@ -152,10 +152,17 @@ def test_status_shows_a_withheld_login_before_any_alert(start_hosts, account, fl
     assert host.get_service_status()["replica_test"] == expected
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="see docs/known-issues.md")
-def test_alert_omits_a_password_of_the_program(create_cluster):
+@pytest.mark.parametrize(
+    "replica",
+    [
+        {"publish_credentials": "never"},
+        pytest.param({}, marks=pytest.mark.xfail(raises=AssertionError)),
+    ],
+    ids=["never", "default"],
+)
+def test_alert_omits_a_password_of_the_program(create_cluster, replica):
     toy = load_all_toys()["drivers"]
-    (host,) = create_cluster(1, toy)
+    (host,) = create_cluster(1, toy, replica=replica)
     run_toy_session(toy, host.port, toy.build_trigger())
     assert b"toy-password" not in export_raised_alert(host)
 
@@ -165,6 +172,12 @@ def test_alert_does_not_disclose_the_length_of_a_password(start_hosts):
     (origin,) = start_hosts("password_login.c", [b"password " + PASSWORD])
     run_session(origin.port, b"LOGIN " + PASSWORD, TRIGGER)
     assert b"LOGIN " + b"A" * len(PASSWORD) + b"\n" not in export_raised_alert(origin)
+
+
+def test_date_that_the_exploit_needs_is_no_password(start_hosts):
+    origin, receiver = start_hosts("password_login.c", [b""] * 2, "-DACCEPTS_DATE")
+    run_session(origin.port, b"LOGIN 2026-10-23", TRIGGER)
+    wait_for_coverage(receiver)
 
 
 def test_traced_proof_omits_the_earlier_requests(start_hosts):

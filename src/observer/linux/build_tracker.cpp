@@ -18,6 +18,8 @@ constexpr Duration kFileTimeResolution = std::chrono::milliseconds(10);
 constexpr Duration kPortSettlingTime = std::chrono::seconds(1);
 // A start script may write the configuration before it runs the server.
 constexpr Duration kStartScriptTime = std::chrono::seconds(1);
+// The new workers of a reload import their scripts some time after its signal.
+constexpr Duration kMaxReloadDuration = std::chrono::seconds(20);
 constexpr Duration kRetryInterval = std::chrono::seconds(10);
 
 auto get_port(const BackendRoute& route) { return std::pair(route.protocol, route.backend.port); }
@@ -87,10 +89,15 @@ std::set<std::string> BuildTracker::list_read_paths(Cause cause) const {
   std::set<std::string> paths;
   if (cause == Cause::Scan && !reads_.has_any_read()) return paths;
   const bool has_signal = cause == Cause::Reload;
-  // Without a signal, what the service writes itself is its state, which must not change its build.
   const auto may_have_read = [&](const std::string& path) {
-    return reads_.has_read(path) ? has_signal || !reads_.has_written(path)
-                                 : has_signal && !reads_.is_watched(path);
+    // An interpreter also opens a script to print a traceback, so only a reload's opens count.
+    if (has_code_name(path) || kept_files_.at(path).content.starts_with("#!")) {
+      return reads_.has_read(path) ? get_current_time() < reload_deadline_
+                                   : has_signal && !reads_.is_watched(path);
+    }
+    // A reload may use a kept descriptor, or leave the file to a child that ends at once. Without
+    // a signal, what the service writes itself is its state, which must not change its build.
+    return has_signal || (reads_.has_read(path) && !reads_.has_written(path));
   };
   bool has_configuration = false;
   bool is_reloading = false;
@@ -255,6 +262,7 @@ void BuildTracker::follow_server(const ServerSnapshot& server, Cause cause) {
   if (cause > Cause::Reload) unobserved_start_time_ns_.reset();
   if (!launch_ && server.start_time < creation_time_)
     unobserved_start_time_ns_ = installation_time_ns_;
+  if (cause == Cause::Reload) reload_deadline_ = get_current_time() + kMaxReloadDuration;
   update_reads(server.process_id);
   const std::set<std::string> read_paths = list_read_paths(cause);
   const Change change = find_change(server.launch, read_paths);

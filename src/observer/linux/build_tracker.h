@@ -28,7 +28,7 @@ class BuildTracker {
  public:
   enum class Cause : std::uint8_t {
     Scan,    // A change on disk concerns the server only if ReadWatch shows that it has read it.
-    Reload,  // After a signal, it may also have read the files that are not watched.
+    Reload,  // After a signal, it may have read its configuration and scripts again.
     RestartAfterCrash,
     Start,
   };
@@ -92,6 +92,7 @@ class BuildTracker {
   FileVersions disk_versions_;
   std::map<std::string, ReplicaFile> kept_files_;
   ReadWatch reads_;
+  TimePoint reload_deadline_;       // Until then, an open of a script belongs to the latest reload.
   bool has_pending_reads_ = false;  // A recording has kept follow_server from using them.
   // Unix time, until the first recording of a server that is older than this object has ended.
   std::optional<std::int64_t> unobserved_start_time_ns_;

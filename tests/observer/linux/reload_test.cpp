@@ -20,10 +20,12 @@ def reload(*_):
     setting = pathlib.Path(__file__).with_name("server.conf").read_bytes()
 reload()
 signal.signal(signal.SIGHUP, reload)
+signal.signal(signal.SIGUSR1, lambda *_: None)
 listener = socket.create_server(("", 7000))
 while True:
     with listener.accept()[0] as client:
         if client.recv(64) == b"reload":
+            pathlib.Path(__file__).read_text()  # As for a traceback.
             reload()
         client.sendall(b"{} " + setting)
 )",
@@ -50,7 +52,7 @@ while True:
   }
 };
 
-TEST_F(ReloadTest, signal_replaces_only_the_files_that_the_service_reads) {
+TEST_F(ReloadTest, signal_replaces_only_the_scripts_that_the_service_reads) {
   const RunningService first = attach_and_replace_files();
   signal_process(first.process_id, SIGHUP);
   EXPECT_EQ(ask_next_build(first), "old second");
@@ -61,6 +63,13 @@ TEST_F(ReloadTest, signal_replaces_only_the_files_that_the_service_reads) {
 TEST_F(ReloadTest, reload_needs_no_signal) {
   const RunningService first = attach_and_replace_files();
   EXPECT_EQ(run_command("reload"), "old second");
+  EXPECT_EQ(ask_next_build(first), "old second");
+}
+
+// It may read through a kept descriptor, or in a child that ends at once.
+TEST_F(ReloadTest, signal_replaces_configuration_without_a_visible_open) {
+  const RunningService first = attach_and_replace_files();
+  signal_process(first.process_id, SIGUSR1);
   EXPECT_EQ(ask_next_build(first), "old second");
 }
 
