@@ -48,7 +48,7 @@ each false match made a true alert unverifiable everywhere. A survey of all 103 
 | A command with a digit, such as `LABEL0` | A tester's toy; inferred from its alert being unverifiable | It is a keyword |
 | A user's name, and a keyword behind a length byte | PostgreSQL | Names stay, and so do unlabelled words of a binary exploit |
 
-At first these rules applied to `"never"` itself, and a tester showed two passwords that 0.6.0 had withheld under it. So they have their own value. The same tester's exploit behind a date became unverifiable, so sequences of numbers stay.
+At first these rules applied to `"never"` itself, and a tester showed two passwords that 0.6.0 had withheld under it. So they have their own value. The same tester's exploit behind a date became unverifiable, as did one behind a size or a path, and `sorter`'s random arrays passed for UTF-16 text. So an unlabelled value now needs evidence of a login: a login command, or an earlier message and a hash or seed data.
 Publishing any value of which a variant also proves the bug was rejected: a hash of only a prefix, or of one part of the value, would then leak the password.
 
 Giving replicas the hash of a throwaway password was designed, and not built. The origin needs the real hash to replay the real login, so a receiver needs a second kind of replica with rewritten files, for each length of password.

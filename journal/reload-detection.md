@@ -16,5 +16,5 @@ Wherever an event can have been missed, a signal counts as before: a replaced di
 
 The order of events is not used, because the kernel merges a process's second open into its first. So an edit that follows a reload before the next scan counts as read.
 
-The first version trusted the opens alone. A tester broke it twice: a traceback opens the script, which gave a correct service a filter, and a reload through a kept descriptor or a short-lived child shows no open.
+The first version identified a file by its name alone, and trusted the opens alone. A tester broke it three times: two directories had a file of one name, a traceback opens the script, which gave a correct service a filter, and a reload through a kept descriptor or a short-lived child shows no open.
 So a script now needs both a signal and an open, and configuration needs either. An edited configuration file that a log's signal does not make the service read stays wrong, as in 0.6.0.

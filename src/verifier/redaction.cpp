@@ -1,9 +1,11 @@
 #include "verifier/redaction.h"
 
 #include <algorithm>
+#include <array>
 #include <functional>
 #include <set>
 
+#include "binding/login_requests.h"
 #include "binding/replica_login.h"
 #include "binding/request_values.h"
 #include "verifier/minimiser.h"
@@ -68,6 +70,15 @@ bool resembles_words(ByteView wide_text) {
 bool is_number_sequence(ByteView text) {
   return text.find_first_not_of("0123456789-./") == ByteView::npos &&
          std::ranges::count_if(text, std::not_fn(binding::is_digit)) >= 2;
+}
+
+// Whether `value` follows a login command, in a line that is not the session's last.
+bool is_in_login_line(ByteView message, binding::ByteRange value, bool has_later_message) {
+  const std::size_t begin = message.substr(0, value.begin).rfind('\n') + 1;
+  const Bytes head = binding::to_lower_case(message.substr(begin, value.begin - begin));
+  const auto has_command = [&](ByteView command) { return head.starts_with(command); };
+  return (has_later_message || message.find('\n', value.end) < message.size() - 1) &&
+         std::ranges::any_of(std::array{"auth ", "login "}, has_command);
 }
 
 struct Credential {
@@ -141,10 +152,12 @@ class Redactor {
       // Without a hash, a replica can accept only a password that its code holds.
       if (value.has_credential_label)
         return *has_digest || search_count > kMaxValueCount || !backend_.is_program_constant(text);
-      if (is_number_sequence(text) && !*has_digest) return false;
-      // Most words that the exploit's own message needs are a part of the exploit.
-      return position.message_index + 1 < script.messages.size() ||
-             (value.is_in_text && (*has_digest || !backend_.get_settings().seed_data.empty()));
+      // Most values that an exploit needs are a part of it, so only evidence of a login counts.
+      const bool is_earlier = position.message_index + 1 < script.messages.size();
+      return is_in_login_line(script.messages[position.message_index], position.range,
+                              is_earlier) ||
+             (is_earlier && !is_number_sequence(text) && !text.starts_with('/') &&
+              (*has_digest || !backend_.get_settings().seed_data.empty()));
     };
     const auto add_value = [&](const Session& messages, const RequestValue& value,
                                const MessageRange& position) {

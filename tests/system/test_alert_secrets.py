@@ -176,7 +176,7 @@ def test_alert_does_not_disclose_the_length_of_a_password(start_hosts):
 
 def test_date_that_the_exploit_needs_is_no_password(start_hosts):
     origin, receiver = start_hosts("password_login.c", [b""] * 2, "-DACCEPTS_DATE")
-    run_session(origin.port, b"LOGIN 2026-10-23", TRIGGER)
+    run_session(origin.port, b"SINCE 2026-10-23", TRIGGER)
     wait_for_coverage(receiver)
 
 

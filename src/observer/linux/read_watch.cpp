@@ -15,22 +15,19 @@ namespace tocsin {
 namespace {
 
 constexpr std::size_t kMaxDirectoryCount = 1024;
-constexpr std::size_t kMaxNameCount = 16384;  // As many as the kernel queues.
+constexpr std::size_t kMaxPathCount = 16384;  // As many as the kernel queues.
 // Python reads only NAME.TAG.pyc in this directory if that is as new as NAME.py.
 constexpr const char* kBytecodeDirectory = "/__pycache__";
 constexpr std::uint64_t kWriteEvents = FAN_CLOSE_WRITE | FAN_MOVED_TO;
 
-// With FAN_REPORT_DFID_NAME, the metadata precede a fanotify_event_info_fid, a file_handle and the
-// name.
-std::string decode_name(ByteView event) {
-  constexpr std::size_t kHandleOffset =
-      sizeof(fanotify_event_metadata) + sizeof(fanotify_event_info_fid);
-  std::uint32_t handle_bytes = 0;
-  if (event.size() < kHandleOffset + sizeof(file_handle)) return {};
-  std::memcpy(&handle_bytes, event.data() + kHandleOffset, sizeof(handle_bytes));
-  event.remove_prefix(std::min(event.size(), kHandleOffset + sizeof(file_handle) + handle_bytes));
-  const std::string name(event.substr(0, event.find('\0')));
-  return name.ends_with(".pyc") ? name.substr(0, name.find('.')) + ".py" : name;
+// Returns a file_handle with its bytes, or nothing.
+Bytes read_handle(const Path& path) {
+  alignas(file_handle) std::array<char, sizeof(file_handle) + MAX_HANDLE_SZ> buffer{};
+  auto* const handle = reinterpret_cast<file_handle*>(buffer.data());
+  handle->handle_bytes = MAX_HANDLE_SZ;
+  int mount_id = 0;
+  if (name_to_handle_at(AT_FDCWD, path.c_str(), handle, &mount_id, 0) != 0) return {};
+  return {buffer.data(), sizeof(file_handle) + handle->handle_bytes};
 }
 
 Bytes read_cgroups(int process_id) {
@@ -61,41 +58,65 @@ void ReadWatch::mark_directory(const std::string& path) {
   const std::pair identity(inode, inode == 0 ? 0 : read_creation_time_ns(host_path));
   const auto [entry, is_added] = directories_.try_emplace(path);
   if (!is_added && entry->second.identity == identity) return;
+  const Bytes handle = read_handle(host_path);
+  std::erase_if(paths_by_handle_, [&](const auto& known) { return known.second == path; });
+  // Two file systems can have equal handles.
   const bool is_marked =
       inode == 0 ||
-      fanotify_mark(group_.get(), FAN_MARK_ADD | FAN_MARK_ONLYDIR | FAN_MARK_DONT_FOLLOW,
-                    FAN_OPEN | kWriteEvents | FAN_EVENT_ON_CHILD, AT_FDCWD, host_path.c_str()) == 0;
+      (!handle.empty() && paths_by_handle_.try_emplace(handle, path).second &&
+       fanotify_mark(group_.get(), FAN_MARK_ADD | FAN_MARK_ONLYDIR | FAN_MARK_DONT_FOLLOW,
+                     FAN_OPEN | kWriteEvents | FAN_EVENT_ON_CHILD, AT_FDCWD,
+                     host_path.c_str()) == 0);
   entry->second = {identity, is_marked, /*is_new=*/true};
+}
+
+// With FAN_REPORT_DFID_NAME, the metadata precede a fanotify_event_info_fid, the directory's
+// file_handle and the name.
+std::string ReadWatch::decode_path(ByteView event) const {
+  constexpr std::size_t kHandleOffset =
+      sizeof(fanotify_event_metadata) + sizeof(fanotify_event_info_fid);
+  if (event.size() < kHandleOffset + sizeof(file_handle)) return {};
+  event.remove_prefix(kHandleOffset);
+  std::uint32_t handle_bytes = 0;
+  std::memcpy(&handle_bytes, event.data(), sizeof(handle_bytes));
+  const ByteView handle = event.substr(0, sizeof(file_handle) + handle_bytes);
+  const auto entry = paths_by_handle_.find(Bytes(handle));
+  if (entry == paths_by_handle_.end()) return {};
+  event.remove_prefix(handle.size());
+  const Path directory = entry->second;
+  const std::string name(event.substr(0, event.find('\0')));
+  if (!entry->second.ends_with(kBytecodeDirectory)) return directory / name;
+  return directory.parent_path() / (name.substr(0, name.find('.')) + ".py");
 }
 
 void ReadWatch::consume_events(int server_id) {
   const Bytes service_cgroups = read_cgroups(server_id);
   std::map<int, bool> is_service_process;
   std::array<char, 16 << 10> buffer{};
-  for (std::size_t event_count = 0; event_count < kMaxNameCount;) {
+  for (std::size_t event_count = 0; event_count < kMaxPathCount;) {
     const ssize_t length = read(group_.get(), buffer.data(), buffer.size());
     if (length <= 0) return;
     fanotify_event_metadata event{};
     for (ByteView rest(buffer.data(), length); rest.size() >= sizeof(event);
          rest.remove_prefix(event.event_len), ++event_count) {
       std::memcpy(&event, rest.data(), sizeof(event));
-      has_overflowed_ |= (event.mask & FAN_Q_OVERFLOW) != 0 || read_names_.size() == kMaxNameCount;
+      has_overflowed_ |= (event.mask & FAN_Q_OVERFLOW) != 0 || read_paths_.size() == kMaxPathCount;
       // A process that has ended, such as a test of the configuration, serves no client.
       const auto [process, is_new] = is_service_process.try_emplace(event.pid);
       if (is_new)
         process->second = !service_cgroups.empty() && read_cgroups(event.pid) == service_cgroups;
-      const std::string name = decode_name(rest.substr(0, event.event_len));
-      if ((event.mask & kWriteEvents) != 0) written_names_.erase(name);
+      const std::string path = decode_path(rest.substr(0, event.event_len));
+      if ((event.mask & kWriteEvents) != 0) written_paths_.erase(path);
       if (!process->second) continue;
-      if ((event.mask & kWriteEvents) != 0 && written_names_.size() < kMaxNameCount)
-        written_names_.insert(name);
-      if ((event.mask & FAN_OPEN) != 0 && !has_overflowed_) read_names_.insert(name);
+      if ((event.mask & kWriteEvents) != 0 && written_paths_.size() < kMaxPathCount)
+        written_paths_.insert(path);
+      if ((event.mask & FAN_OPEN) != 0 && !has_overflowed_) read_paths_.insert(path);
     }
   }
 }
 
 void ReadWatch::clear_reads() {
-  read_names_.clear();
+  read_paths_.clear();
   has_overflowed_ = false;
   for (auto& [path, directory] : directories_) directory.is_new = false;
 }
@@ -115,10 +136,8 @@ bool ReadWatch::is_watched(const Path& path) const {
   return (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0;
 }
 
-bool ReadWatch::has_read(const Path& path) const { return read_names_.contains(path.filename()); }
+bool ReadWatch::has_read(const Path& path) const { return read_paths_.contains(path); }
 
-bool ReadWatch::has_written(const Path& path) const {
-  return written_names_.contains(path.filename());
-}
+bool ReadWatch::has_written(const Path& path) const { return written_paths_.contains(path); }
 
 }  // namespace tocsin

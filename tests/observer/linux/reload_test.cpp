@@ -3,6 +3,7 @@
 
 #include <csignal>
 
+#include "observer/linux/read_watch.h"
 #include "platform/clock.h"
 #include "tests/observer/linux/observed_service.h"
 
@@ -71,6 +72,19 @@ TEST_F(ReloadTest, signal_replaces_configuration_without_a_visible_open) {
   const RunningService first = attach_and_replace_files();
   signal_process(first.process_id, SIGUSR1);
   EXPECT_EQ(ask_next_build(first), "old second");
+}
+
+TEST_F(ReloadTest, read_does_not_count_for_the_same_name_in_another_directory) {
+  const Path root = directory_.get_path();
+  std::filesystem::create_directory(root / "other");
+  write_setting("first");
+  write_service_file("other/server.conf", "first", 0644);
+  ReadWatch watch;
+  watch.update("/", {root, root / "other"}, getpid());
+  require_value(read_file(root / "other/server.conf"));
+  watch.update("/", {root, root / "other"}, getpid());
+  EXPECT_TRUE(watch.has_read(root / "other/server.conf"));
+  EXPECT_FALSE(watch.has_read(root / "server.conf"));
 }
 
 TEST_F(ReloadTest, edit_before_the_adoption_is_a_substitute_until_it_is_read) {

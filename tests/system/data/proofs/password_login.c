@@ -38,7 +38,7 @@ NOINLINE static void print_form_value(const char* text) {
 static void handle_request(int connection, const char* line, int length) {
   static int authenticated_connection = -1;
   char password[64];
-  if (sscanf(line, "LOGIN %63s", password) == 1) {
+  if (sscanf(line, "LOGIN %63s", password) == 1 || sscanf(line, "SINCE %63s", password) == 1) {
     authenticated_connection = is_password(password) ? connection : -1;
   } else if (connection == authenticated_connection && strncmp(line, "label=", 6) == 0) {
     print_form_value(line + 6);
