@@ -36,6 +36,7 @@ struct SelectorEntry {
   __u32 owner_id;      // An attachment_id or kForeignOwner. 0 in the entries at the end.
   __s32 socket_count;  // A service keeps its entry without a socket, as during a restart.
   __u32 cgroup_id;     // The lower half of that of the latest socket's cgroup.
+  __u32 is_scanned;    // The loader has found a socket there, as at a start. So it is no client's.
 };
 
 // Those who have bound an address. See packet_owner.bpf.h for when that decides.
@@ -64,6 +65,7 @@ struct SelectorUpdate {
   __s32 socket_count;
   __u32 cgroup_id;      // 0 keeps the entry's.
   __u32 is_dual_stack;  // The key is the IPv6 wildcard, and the IPv4 wildcard is updated too.
+  __u32 is_scanned;
 };
 
 // Stored in each socket of a service. An accepted socket starts with its listener's.
@@ -76,8 +78,8 @@ struct SocketState {
   __u8 is_close_recorded;
   __u8 has_lost_input;
   // UDP: the bind hook has seen the socket, and it has received no input. Resolvers choose random
-  // ports for their queries, so what such a socket receives from a peer that it has just sent to is
-  // a reply, unless the guard lists the port.
+  // ports for their queries, so for a short time what such a socket receives from a peer that it
+  // has sent to is a reply, unless the guard lists the port or the loader has found it.
   __u8 may_be_client : 1;
   __u8 has_sent_query : 1;
   __u8 has_several_addresses;  // Within one family of input_addresses.
@@ -89,6 +91,7 @@ struct SocketState {
   __u32 reply_acknowledgement;  // New input starts a new reply.
   __u32 reply_sequence;         // Of the reply's first byte.
   __u32 send_next;
+  __u64 first_query_time_ns;
 };
 
 // The packet that the program query_connection reads and updates.

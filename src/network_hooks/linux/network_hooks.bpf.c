@@ -290,9 +290,7 @@ static __noinline int capture_service_output(struct __sk_buff* skb, struct bpf_s
   }
   struct PacketHeader packet = {};
   if (!parse_packet(skb, 0, &packet)) return kPassPacket;
-  if (state->may_be_client && is_query_port(&service, socket->src_port)) {
-    state->has_sent_query = 1;
-    set_flow_owner(skb, &packet, state->attachment_id, kQueryFlow);
+  if (state->may_be_client && record_query(&service, skb, state, &packet)) {
     mark_own_packet(&service, skb);
     return kPassPacket;
   }

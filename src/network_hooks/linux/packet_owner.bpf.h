@@ -27,7 +27,7 @@ enum FlowKind {
 };
 
 #define TOCSIN_MISROUTED_FLOW_NS 10000000000ULL
-#define TOCSIN_QUERY_FLOW_NS 30000000000ULL
+#define TOCSIN_QUERY_FLOW_NS 10000000000ULL
 
 struct FlowOwnerKey {
   __u64 namespace_cookie;
@@ -129,9 +129,25 @@ GLOBAL_FUNCTION __u32 find_handshake_owner(__u64 namespace_cookie,
 }
 
 // Until the guard has listed the service's ports, any of them may be a server's.
-static __always_inline int is_query_port(const struct Service* service, __u16 port) {
+static __always_inline int is_query_address(const struct Service* service, __u64 namespace_cookie,
+                                            const struct PacketHeader* packet) {
   const struct ServicePolicy* policy = &service->control->policy;
-  return policy->ports[0].port && classify_port(policy, kIpProtocolUdp, port) == kUnlistedPort;
+  const struct EntryFilter filter = {.owner_id = service->attachment->attachment_id,
+                                     .needs_scan = 1};
+  return policy->ports[0].port &&
+         classify_port(policy, kIpProtocolUdp, packet->flow.service_port) == kUnlistedPort &&
+         !select_owner(make_packet_key(namespace_cookie, packet), filter);
+}
+
+// For a datagram that a socket with may_be_client sends. Returns whether it counts as a query.
+static __noinline int record_query(const struct Service* service, struct __sk_buff* skb,
+                                   struct SocketState* state, const struct PacketHeader* packet) {
+  if (!state->has_sent_query) state->first_query_time_ns = service->time_ns;
+  const int is_query = service->time_ns < state->first_query_time_ns + TOCSIN_QUERY_FLOW_NS &&
+                       is_query_address(service, get_socket_namespace(skb), packet);
+  state->may_be_client = state->has_sent_query = is_query;
+  set_flow_owner(skb, packet, is_query ? state->attachment_id : 0, kQueryFlow);
+  return is_query;
 }
 
 // Whether the packet is of a flow that the service has started.
@@ -144,7 +160,7 @@ GLOBAL_FUNCTION int is_reply_packet(__u64 namespace_cookie, const struct PacketH
   struct Service service;
   return flow->kind == kQueryFlow && open_service(attachment_id, &service) &&
          service.time_ns < flow->time_ns + TOCSIN_QUERY_FLOW_NS &&
-         is_query_port(&service, packet->flow.service_port);
+         is_query_address(&service, namespace_cookie, packet);
 }
 
 // Whether every socket at the address gets a copy: a broadcast or a multicast.

@@ -77,6 +77,7 @@ struct EntryFilter {
   __u32 cgroup_id;
   __u32 min_service_id;  // For an enumeration by ID. kForeignOwner has the service ID 0.
   __u32 needs_socket;
+  __u32 needs_scan;
   __u64 tags;  // From get_packet_tags. One must be the verdict of the entry's service.
 };
 
@@ -94,7 +95,7 @@ GLOBAL_FUNCTION __u64 rank_entry(const struct SelectorEntry* entry,
   if ((filter->owner_id && filter->owner_id != owner_id) ||
       (filter->cgroup_id && filter->cgroup_id != entry->cgroup_id) ||
       service_id < filter->min_service_id || has_socket < filter->needs_socket ||
-      !is_entry_in_use(entry))
+      entry->is_scanned < filter->needs_scan || !is_entry_in_use(entry))
     return 0;
   const struct AttachmentRecord* attachment =
       bpf_map_lookup_elem(&network_attachments, &service_id);
@@ -126,7 +127,7 @@ GLOBAL_FUNCTION int take_entry(struct SelectorEntry* entry, __u32 owner_id) {
   const __u32 previous_id = entry->owner_id;
   if (!is_entry_in_use(entry) &&
       __sync_val_compare_and_swap(&entry->owner_id, previous_id, owner_id) == previous_id)
-    entry->socket_count = entry->cgroup_id = 0;
+    entry->socket_count = entry->cgroup_id = entry->is_scanned = 0;
   return entry->owner_id == owner_id;
 }
 
@@ -164,11 +165,13 @@ GLOBAL_FUNCTION int update_selector(const struct SelectorUpdate* update) {
   if (!entry) return 0;
   if (!may_add) {
     if (entry->socket_count > 0) __sync_fetch_and_add(&entry->socket_count, -1);
+    if (update->kind == kClosedClientSocket) entry->is_scanned = 0;
     if (update->kind == kClosedClientSocket && entry->socket_count <= 0 &&
         !selector->entries[1].owner_id)
       bpf_map_delete_elem(&network_selectors, &key);
     return 0;
   }
+  if (update->is_scanned) entry->is_scanned = 1;
   if (update->cgroup_id) entry->cgroup_id = update->cgroup_id;
   if (update->kind == kBoundSocket) return __sync_fetch_and_add(&entry->socket_count, 1);
   if (entry->socket_count < update->socket_count) entry->socket_count = update->socket_count;

@@ -18,10 +18,10 @@ void add_selectors(const KernelPrograms& programs, std::uint32_t attachment_id,
                    const NetworkNamespace& network, const std::vector<SocketEntry>& servers) {
   std::map<std::tuple<std::uint32_t, AddressWords, std::uint16_t>, std::int32_t> socket_counts;
   for (const SocketEntry& entry : servers) {
-    programs.update_selector({make_selector_key(network, entry.protocol, entry.address, entry.port),
-                              kExistingSockets, attachment_id,
-                              ++socket_counts[{entry.protocol, entry.address, entry.port}],
-                              static_cast<std::uint32_t>(entry.cgroup_id), entry.is_dual_stack});
+    programs.update_selector(
+        {make_selector_key(network, entry.protocol, entry.address, entry.port), kExistingSockets,
+         attachment_id, ++socket_counts[{entry.protocol, entry.address, entry.port}],
+         static_cast<std::uint32_t>(entry.cgroup_id), entry.is_dual_stack, /*is_scanned=*/1});
   }
 }
 

@@ -298,6 +298,26 @@ TEST_F(KernelOwnership, holds_the_input_of_a_peer_that_a_listed_port_has_sent_to
   EXPECT_FALSE(has_service_input());
 }
 
+TEST_F(KernelOwnership, holds_the_input_of_a_peer_that_an_unlisted_port_of_the_start_has_sent_to) {
+  start_attached_service();
+  close_gate();
+  use_udp();
+  settings_.listen.port = kPort + 1;
+  TestSocket peer = connect_client();
+  const SocketAddress address = get_local_address(peer.get_descriptor());
+  // Only the first run is scanned.
+  for (int run = 0; run < 2; ++run) {
+    stop_service();
+    start_service();
+    for (int count = 0; count < 2; ++count) {
+      ASSERT_EQ(sendto(service_socket_.get(), "hello", 5, 0, address.data(), address.size()), 5);
+      if (run == 0 && count == 0) connect_guard();
+    }
+    send_held_input(peer);
+    EXPECT_FALSE(has_service_input());
+  }
+}
+
 TEST_F(KernelOwnership, holds_no_reply_to_an_outgoing_connection_from_a_chosen_port) {
   start_attached_service();
   close_gate();
