@@ -10,7 +10,7 @@ from harness.cluster import TOY_DIRECTORY, wait_until
 from tests.system.daemons import DAEMONS, SECRET
 from tests.system.execution_filters import wait_for_service
 from tests.system.packaged_host import CLIENT_ADDRESS, ON_CLIENT, SERVER_ADDRESS
-from tests.system.systemd_host import EXAMPLE_DIRECTORY, create_systemd_host
+from tests.system.systemd_host import BUILD_TIMEOUT_SECONDS, EXAMPLE_DIRECTORY, create_systemd_host
 from tests.system.test_adopt import send_request, start_store
 from toys.redis_module import commands
 
@@ -147,7 +147,8 @@ def test_examples_serve_their_clients_and_have_replicas(host, package_path, name
         # Samba's example has no probe, and Tomcat's can exceed its 5 s of CPU time on a busy
         # machine. test_daemons.py replays the sessions of both.
         key = "started" if service["name"] in ("samba", "tomcat") else "passed"
-        output = host.run("service", "test", service["name"], "--json", check=False).stdout
+        command = f"tocsin service test {service['name']} --json"
+        output = host.run_shell(command, check=False, timeout=BUILD_TIMEOUT_SECONDS).stdout
         assert json.loads(output)[key], output
         daemon = daemons[service["name"]]
         assert daemon.client_output in host.run_shell(daemon.client_command).stdout
