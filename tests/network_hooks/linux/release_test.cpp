@@ -509,7 +509,7 @@ TEST_F(KernelRelease, resets_a_blocked_connection_only_after_the_earlier_reply) 
 // The server's crash handler does not end, so its listener stays open.
 TEST_F(KernelRelease, holds_new_connections_while_a_crashed_server_still_has_its_listener) {
   start_attached_service();
-  guard_->set_checked_start(settings_.name, TimePoint::max(), /*needs_no_backend=*/false);
+  guard_->set_checked_start(settings_.name, TimePoint::max(), /*has_filters=*/false);
   const auto ring = require_value(
       EventRing::create(testbed_.pin_directory_, kServiceId, [](const ProcessEvent&) {}));
   const pid_t server_id = run_in_cgroup(attachment_.cgroup_directory, [] {
