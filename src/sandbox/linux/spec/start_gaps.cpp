@@ -18,8 +18,9 @@ namespace {
 namespace filesystem = std::filesystem;
 
 // They hold packages, configuration, logs and the state of running processes, but no saved data.
-constexpr std::array kSystemDirectories = {"/etc", "/usr", "/run"};
-constexpr std::array kVolatileDirectories = {"/var/log", "/dev/shm"};
+constexpr std::array kSystemDirectories = {"/usr", "/var/log", "/dev/shm"};
+// Likewise, but a listing of these can select the service's features.
+constexpr std::array kSettingDirectories = {"/etc", "/run"};
 constexpr std::array kLookupSyscalls = {SYS_stat,   SYS_lstat,     SYS_newfstatat, SYS_statx,
                                         SYS_access, SYS_faccessat, SYS_faccessat2, SYS_getdents64};
 constexpr std::string_view kJvmCounterPrefix = "/tmp/hsperfdata_";
@@ -72,8 +73,8 @@ std::optional<ReplicaGap> read_start_gap(const ReplicaSpec& spec, int task_id,
   const bool is_listing = registers.orig_rax == SYS_getdents64;
   // GapObserver reports the lookups there.
   const bool is_exempt =
-      is_within_any_directory(path.native(), kVolatileDirectories) ||
-      (!is_listing && is_within_any_directory(path.native(), kSystemDirectories));
+      is_within_any_directory(path.native(), kSystemDirectories) ||
+      (!is_listing && is_within_any_directory(path.native(), kSettingDirectories));
   if (error || is_kernel_path(path) || is_exempt || path.native().starts_with(kJvmCounterPrefix) ||
       find_runtime_directory(spec, path))
     return std::nullopt;
