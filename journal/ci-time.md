@@ -54,7 +54,7 @@ divide their cores. It is now repeated beside busy processes, and counts as fixe
 ## One stage at a time
 
 Three landings in a row were refused, each for other tests. The sanitizers, the upgrade and Wine still ran side by side, and simulations beside the builds.
-Now only builds and linters overlap. Each suite runs alone and after any failure, and the drills and three tests that need free cores have a pass of their own.
+Now only builds and linters overlap. Each suite runs alone and after any failure, and the drills and four tests that need free cores have a pass of their own.
 `scripts/test-environment.sh` and `tests/conftest.py` fix the umask, `PATH`, the temporary directory and the signal dispositions, each of which had failed tests for some callers.
 
 | Intermittent failure | Cause | Result |
@@ -65,7 +65,7 @@ Now only builds and linters overlap. Each suite runs alone and after any failure
 | An exact count of runs | A stall makes the pool repeat a job, as it should | The tests count each job's last attempt, traced runs included. With stalls of 40 ms, 0 of 20 fail; before, 8 of 20. |
 | An injection behind many sessions | See below | Open |
 | A trigger on a busy host | [Only the agent preserves the log](bug-stalled-agent-loses-trigger.md) | Open. That this caused the one failure in CI is a guess. |
-| No warning of low fidelity in 60 s, once at a load average of 100 | Without its back end the toy retries for a second in each request. A shadow replay took 3 to 5 s at a load of 140, and the warning needs more such replays than faithful ones. | Unchanged. It took 21 to 23 s in three more runs at that load. |
+| No warning of low fidelity in 60 s, twice at a load average over 100 | Without its back end the toy retries for a second in each request. A shadow replay took 3 to 5 s at a load of 140, and the warning needs more such replays than faithful ones. | It joins the pass for free cores, with the same limit. It took 21 to 23 s in three more runs at that load. |
 
 **Stalls that are charged to a replica.** `catches_injection_behind_many_sessions_that_mention_the_program` still fails 3 of 3 when every third read of a CPU clock stalls for 120 ms.
 The first guess was a slow search. In fact each replay reads that clock so often that the stalls alone exceed `replay_cpu_limit`: the verdict was `unverifiable` in 3 of 3 runs at 1 s, and `verified` in 2 of 2 at 30 s.

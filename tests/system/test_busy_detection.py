@@ -134,6 +134,7 @@ def test_first_alert_is_for_the_bug_that_the_exploit_has_used(create_cluster, tm
     assert entry["id"] == service.submit_alert(host)
 
 
+@pytest.mark.needs_free_cores
 def test_status_warns_of_replicas_that_lack_their_back_end(create_cluster):
     toy = TOYS["tariffs"]
     (host,) = cluster = create_cluster(1)
