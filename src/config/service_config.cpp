@@ -28,10 +28,11 @@ Result<Protocol> parse_protocol(std::string_view text) {
 }
 
 Result<CredentialDisclosure> parse_credential_disclosure(std::string_view text) {
+  if (text == "auto") return CredentialDisclosure::Auto;
   if (text == "when-needed") return CredentialDisclosure::WhenNeeded;
   if (text == "never") return CredentialDisclosure::Never;
   if (text == "always") return CredentialDisclosure::Always;
-  return make_error(R"(expected "when-needed", "never" or "always")");
+  return make_error(R"(expected "auto", "when-needed", "never" or "always")");
 }
 
 Result<ViolationType> parse_effect_type(std::string_view text) {
