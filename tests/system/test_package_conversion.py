@@ -138,9 +138,11 @@ def test_examples_serve_their_clients_and_have_replicas(host, package_path, name
     host.run_shell(host.copy_package(package_path))
     assert "tocsin.conf" not in host.run_shell(f"systemctl cat {units}").stdout
     host.wait_for_first_builds()
-    host.wait_for_status(
-        lambda status: status["serving"] and all(s["can_verify"] for s in status["services"])
+    wait_until(
+        lambda: all(service["can_verify"] for service in host.query("status")["services"]),
+        BUILD_TIMEOUT_SECONDS,
     )
+    host.wait_until_serving()
     assert "differs" not in str(host.get_status()["warnings"])
     for service in host.query("service", "list"):
         assert (service["data_path"], service["mode"]) == ("kernel", "enforce")
