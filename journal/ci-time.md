@@ -67,6 +67,14 @@ Now only builds and linters overlap. Each suite runs alone and after any failure
 | A trigger on a busy host | [Only the agent preserves the log](bug-stalled-agent-loses-trigger.md) | Open. That this caused the one failure in CI is a guess. |
 | No warning of low fidelity in 60 s, twice at a load average over 100 | Without its back end the toy retries for a second in each request. A shadow replay took 3 to 5 s at a load of 140, and the warning needs more such replays than faithful ones. | It joins the pass for free cores, with the same limit. It took 21 to 23 s in three more runs at that load. |
 
+Two full runs at a load average of 100 to 230 gave these further failures:
+
+| Test | Cause |
+|---|---|
+| `test_replica_answers_a_real_client_without_the_data`, for memcached and rpcbind | Its search of new files below `/var` found the secret in a checkout in `/var/tmp`. It now skips that directory. |
+| The same for Tomcat, and Tomcat's conversion | A JVM's replica took over 60 s to start, probably for lack of CPU. The conversion test now waits 240 s, as the other tests do for a recording. Its two earlier failures in CI left no log. |
+| `test_filters_stop_variants_and_no_benign_request[java-kernel]` | A benign write got no reply within 20 s. Not traced: over 30 repetitions passed. |
+
 **Stalls that are charged to a replica.** `catches_injection_behind_many_sessions_that_mention_the_program` still fails 3 of 3 when every third read of a CPU clock stalls for 120 ms.
 The first guess was a slow search. In fact each replay reads that clock so often that the stalls alone exceed `replay_cpu_limit`: the verdict was `unverifiable` in 3 of 3 runs at 1 s, and `verified` in 2 of 2 at 30 s.
 Repeating the replay cannot help at that rate, and the kernel reports such time as the replica's own. A count of instructions would be independent of it, but most virtual machines have no such counter.
