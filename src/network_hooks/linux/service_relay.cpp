@@ -243,13 +243,15 @@ Result<> ServiceRelay::scan_sockets() {
   for (auto& [inode, file] : scan.network_namespaces) {
     TOCSIN_ASSIGN_OR_RETURN(network, open_namespace(std::move(file)));
     TOCSIN_RETURN_IF_ERROR(add_queue(network));
-    TOCSIN_RETURN_IF_ERROR(register_sockets(programs_, maps_.record.attachment_id, *network, scan));
+    TOCSIN_RETURN_IF_ERROR(
+        register_sockets(programs_, maps_.record.attachment_id, *network, scan, counted_inodes_));
     cookies.insert(network->get_cookie());
   }
   // A service with a private network can have activated sockets of the host.
   if (!cookies.contains(default_namespace_->get_cookie())) {
-    TOCSIN_ASSIGN_OR_RETURN(has_socket, register_sockets(programs_, maps_.record.attachment_id,
-                                                         *default_namespace_, scan));
+    TOCSIN_ASSIGN_OR_RETURN(
+        has_socket, register_sockets(programs_, maps_.record.attachment_id, *default_namespace_,
+                                     scan, counted_inodes_));
     if (has_socket || !reservations_.empty()) {
       TOCSIN_RETURN_IF_ERROR(add_queue(default_namespace_));
       cookies.insert(default_namespace_->get_cookie());

@@ -75,6 +75,7 @@ class ServiceRelay {
   TimePoint next_activation_time_;
   bool is_scan_requested_ = false;
   TimePoint next_scan_time_;
+  std::set<std::uint64_t> counted_inodes_;  // The sockets that earlier scans have registered.
   Result<> scan_health_;
   std::string reported_error_;
 };

@@ -13,7 +13,8 @@ namespace tocsin {
 [[nodiscard]] Result<bool> register_sockets(const KernelPrograms& programs,
                                             std::uint32_t attachment_id,
                                             const NetworkNamespace& network,
-                                            const ProcessScan& scan);
+                                            const ProcessScan& scan,
+                                            std::set<std::uint64_t>& counted_inodes);
 
 // See NetworkAttachment::activated_ports.
 [[nodiscard]] Result<> reserve_ports(const KernelPrograms& programs, std::uint32_t attachment_id,
