@@ -58,9 +58,12 @@ def wait_until_verifying(host):
 
 def raise_alert(host):
     wait_until_verifying(host)
+    crashed_pid = host.get_service_status()["pid"]
     with host.enter_network():
         commands.exchange_messages(PORT, [commands.TRIGGER])
     host.wait_for_filter_count()
+    # The filter can be saved before the unit has restarted.
+    wait_for_service(host, lambda entry: entry["running"] and entry["pid"] != crashed_pid)
 
 
 def signal_observer(host, name):
