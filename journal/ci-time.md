@@ -75,6 +75,14 @@ Two full runs at a load average of 100 to 230 gave these further failures:
 | The same for Tomcat, and Tomcat's conversion | A JVM's replica took over 60 s to start, probably for lack of CPU. The conversion test now waits 240 s, as the other tests do for a recording. Its two earlier failures in CI left no log. |
 | `test_filters_stop_variants_and_no_benign_request[java-kernel]` | A benign write got no reply within 20 s. Not traced: over 30 repetitions passed. |
 
+The tests that were written on that loaded machine then met an idle one, where other races show:
+
+| Test | Cause |
+|---|---|
+| `holds_no_broadcast_of_a_successor` | [A race in the loader's scan](bug-closed-socket-counts-as-open.md) |
+| Four cases that compare a unit's run before and after a change | The filter was saved before systemd had restarted the unit, so they recorded `MainPID=0`. They now wait for the new process. |
+| Tomcat's conversion, beside a build and 16 other tests | The replica of `service test` was still scanning its jars after the 30 s of `startup_timeout`. Alone a start takes about 6 s, and the test 54 s. Unchanged. |
+
 **Stalls that are charged to a replica.** `catches_injection_behind_many_sessions_that_mention_the_program` still fails 3 of 3 when every third read of a CPU clock stalls for 120 ms.
 The first guess was a slow search. In fact each replay reads that clock so often that the stalls alone exceed `replay_cpu_limit`: the verdict was `unverifiable` in 3 of 3 runs at 1 s, and `verified` in 2 of 2 at 30 s.
 Repeating the replay cannot help at that rate, and the kernel reports such time as the replica's own. A count of instructions would be independent of it, but most virtual machines have no such counter.
