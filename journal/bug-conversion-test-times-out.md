@@ -5,3 +5,12 @@
   In a full run at a load of about 160 on 32 cores, Tomcat's first replica was not ready after 60 s either, without an error. That is probably the same cause, but was not traced.
 - **Cause.** That command starts and traces a JVM, whose live start alone took 7 s there. Whether the failures in CI had this cause is not known.
 - **Fix.** Both waits get the 240 s that the test allows for recording the same JVM. Their results are checked as before.
+
+## The same timeouts on a nearly idle machine
+
+- **Symptom.** `service test tomcat --recent` got no reply within its 3 minutes in a full run, and the conversion test exceeded 240 s.
+- **Wrong guess.** Load from the other tests. With only one other test and the upgrade tests running, it failed again after 286 s.
+- **Cause.** A test run that had been killed had left three mounts with the loader's pins, so their programs stayed on `tp_btf/sys_exit`. The tracing worker used a whole core, 35% of it in that tracepoint.
+  After `umount` of the three, the test passed in 67 s (one run). That share does not explain the whole difference, and the rest was not traced.
+- **After killing a run,** unmount the `bpf` mounts below its temporary directory.
+- **Margin.** Beside the other tests it has taken 128 s, so Tomcat's two tests in `./test` now have the last pass to themselves, with their limits unchanged.

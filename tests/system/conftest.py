@@ -10,10 +10,15 @@ from harness.releases import get_release_directory
 
 @pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(items):
-    """A drill has timing limits and needs several cores."""
+    """A drill has timing limits and needs several cores.
+
+    Beside other tests, a traced start of Tomcat can exceed the default `startup_timeout`.
+    """
     for item in items:
         if item.path.name.startswith("test_drill"):
             item.add_marker(pytest.mark.needs_free_cores)
+        elif item.name.endswith("[tomcat]"):
+            item.add_marker(pytest.mark.needs_idle_machine)
 
 
 def build_package(tmp_path_factory, name, source_directory, binary_directory):
