@@ -10,7 +10,8 @@
 
 - **Symptom.** `service test tomcat --recent` got no reply within its 3 minutes in a full run, and the conversion test exceeded 240 s.
 - **Wrong guess.** Load from the other tests. With only one other test and the upgrade tests running, it failed again after 286 s.
-- **Cause.** A test run that had been killed had left three mounts with the loader's pins, so their programs stayed on `tp_btf/sys_exit`. The tracing worker used a whole core, 35% of it in that tracepoint.
+- **Partial cause.** A test run that had been killed had left three mounts with the loader's pins, so their programs stayed on `tp_btf/sys_exit`. The tracing worker used a whole core, 35% of it in that tracepoint.
   After `umount` of the three, the test passed in 67 s (one run). That share does not explain the whole difference, and the rest was not traced.
 - **After killing a run,** unmount the `bpf` mounts below its temporary directory.
 - **Margin.** Beside the other tests it has taken 128 s, so Tomcat's two tests in `./test` now have the last pass to themselves, with their limits unchanged.
+- **Still open.** A later run of that pass, on an idle machine without pinned programs, had finished only one test after 110 s and was stopped. The two tests that replay on Tomcat are expected failures, not strict. Lead: in the slow run the worker spent most of its time in `ptrace`, reading registers, while the JVM was nearly idle.

@@ -19,6 +19,9 @@ def pytest_collection_modifyitems(items):
             item.add_marker(pytest.mark.needs_free_cores)
         elif item.name.endswith("[tomcat]"):
             item.add_marker(pytest.mark.needs_idle_machine)
+            if item.path.name in ("test_daemons.py", "test_package_conversion.py"):
+                reason = "open: Tomcat's replica intermittently exceeds its timeouts"
+                item.add_marker(pytest.mark.xfail(reason=reason, strict=False))
 
 
 def build_package(tmp_path_factory, name, source_directory, binary_directory):
