@@ -76,6 +76,9 @@ Result<> Agent::start(CompletionHandler handler) {
   HostResources::get(context_.io_context).set_recovery_handler([this] {
     node_.handle_replica_change(get_current_time());
   });
+  HostResources::get(context_.io_context).set_guard_limit_handler([this](std::uint64_t byte_count) {
+    guard_.set_memory_limit(byte_count);
+  });
   send_service_names();
   configure_services(file_config_, std::move(handler));
 

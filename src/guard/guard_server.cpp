@@ -127,12 +127,12 @@ Result<> execute_service_command(ServiceContext& service, const Command& command
 
 }  // namespace
 
-GuardServer::GuardServer()
+GuardServer::GuardServer(OomScore oom_score)
     : agent_(loop_, {[this](const Command& command) { handle_command(command); },
                      [this] { handle_agent_close(); }}),
       agent_listener_(loop_, [this](EventLoop::Readiness) { accept_agent(); }),
       accept_retry_timer_(loop_, [this] { agent_listener_.set_enabled(true); }),
-      services_(loop_, agent_) {}
+      services_(loop_, agent_, std::move(oom_score)) {}
 
 Result<> GuardServer::run_as_child(FileDescriptor channel) {
   return agent_.open(std::move(channel)).map([this] { loop_.run(); });
@@ -193,6 +193,10 @@ Result<> GuardServer::execute_command(const Command& command, Response& response
     const guard_wire::PartialLease& partial = command.partial_lease();
     closed_services_ = {partial.closed_services().begin(), partial.closed_services().end()};
     set_lease_deadline(TimePoint(Duration(std::max(command.lease_deadline(), partial.deadline()))));
+    return {};
+  }
+  if (command.has_memory_limit_bytes()) {
+    services_.get_memory_budget().set_limit(command.memory_limit_bytes());
     return {};
   }
   if (command.has_query_status()) {

@@ -12,7 +12,7 @@ namespace tocsin {
 // The guard process: carries out the commands of one agent at a time.
 class GuardServer {
  public:
-  GuardServer();
+  explicit GuardServer(OomScore oom_score);
 
   // Serves until the agent closes its channel.
   [[nodiscard]] Result<> run_as_child(FileDescriptor channel);

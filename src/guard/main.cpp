@@ -13,6 +13,7 @@ constexpr unsigned kSocketMode = 0660;
 
 Result<> run_guard(const Path& socket_path) {
   raise_descriptor_limit();
+  OomScore oom_score;
   if (socket_path.empty()) {
     const int channel = get_inherited_descriptor(kChannelDescriptor);
     if (!set_socket_timeout(channel, {})) {
@@ -20,12 +21,13 @@ Result<> run_guard(const Path& socket_path) {
                         kChannelDescriptor);
     }
     TOCSIN_RETURN_IF_ERROR(confine_proxy_process());
-    return GuardServer().run_as_child(FileDescriptor(channel));
+    return GuardServer(std::move(oom_score)).run_as_child(FileDescriptor(channel));
   }
   TOCSIN_ASSIGN_OR_RETURN(listener, listen_local_socket(socket_path, kSocketMode));
   LocalPeerInspector peer_inspector;
   TOCSIN_RETURN_IF_ERROR(confine_proxy_process());
-  return GuardServer().run_detached(std::move(listener), std::move(peer_inspector));
+  return GuardServer(std::move(oom_score))
+      .run_detached(std::move(listener), std::move(peer_inspector));
 }
 
 }  // namespace

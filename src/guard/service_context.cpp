@@ -10,6 +10,7 @@ namespace {
 constexpr std::size_t kMaxShadowBytesPerSecond = std::size_t{4} << 20;
 // The charge per sample, beyond its bytes, limits samples to about 1,000 per second.
 constexpr std::size_t kShadowSampleOverheadBytes = 4096;
+constexpr std::size_t kSessionOverheadBytes = 2048;
 constexpr Duration kSuppressedEventDelay = std::chrono::milliseconds(250);
 // Directives follow the wall clock, which can be stepped.
 constexpr std::int64_t kExpiryPollIntervalMs = 1000;
@@ -110,6 +111,18 @@ void ServiceContext::send_shadow_sample(const SessionLog& session_log,
   report.set_service(settings.name);
   *report.mutable_shadow_sample() = encode_message(session_log.describe_session(session));
   resources.agent.send_report(report);
+}
+
+std::size_t ServiceContext::count_used_bytes() const {
+  return log.get_allocated_bytes() + open_session_count * kSessionOverheadBytes +
+         (kernel_path != nullptr ? kernel_path->count_used_bytes() : 0);
+}
+
+void ServiceContext::set_memory_limit(std::size_t limit_bytes) {
+  limit_bytes = std::clamp(limit_bytes, kMinMemoryLimitBytes, kMaxMemoryLimitBytes);
+  if (std::exchange(memory_limit_bytes_, limit_bytes) == limit_bytes) return;
+  if (kernel_path != nullptr) kernel_path->enforce_memory_limit();
+  log.set_memory_limit(limit_bytes / 2);
 }
 
 GuardServiceStatus ServiceContext::get_status() const {

@@ -9,6 +9,7 @@
 #include "guard/inspection/block_statistics.h"
 #include "guard/inspection/session_inspector.h"
 #include "guard/kernel/kernel_path.h"
+#include "guard/memory_budget.h"
 #include "guard/proxy/route_selection.h"
 #include "guard/proxy/session_capacity.h"
 #include "guard/proxy/worker_threads.h"
@@ -32,6 +33,7 @@ struct GuardResources {
   std::function<std::size_t(const ServiceContext&)> get_session_limit;
   SplicePipe& splice_pipe;
   WorkerThreads& workers;
+  MemoryBudget& memory_budget;
 };
 
 // The state of one guarded service, and what its sessions need from the process.
@@ -60,6 +62,14 @@ class ServiceContext : public InspectionContext {
   void count_overflows(int descriptor, std::uint32_t& counted_overflows);
   [[nodiscard]] GuardServiceStatus get_status() const;
 
+  // An estimate of the memory that grows with the service's clients.
+  [[nodiscard]] std::size_t count_used_bytes() const;
+  // The limit is clamped to the next two. Below the second, each store gets a smaller bound.
+  void set_memory_limit(std::size_t limit_bytes);
+  [[nodiscard]] std::size_t get_memory_limit() const { return memory_limit_bytes_; }
+  static constexpr std::size_t kMinMemoryLimitBytes = std::size_t{16} << 20;
+  static constexpr std::size_t kMaxMemoryLimitBytes = std::size_t{512} << 20;
+
   const GuardResources& resources;
   KernelPath* kernel_path = nullptr;  // Null on the proxy path.
   ScreeningPipeline screening;
@@ -86,6 +96,7 @@ class ServiceContext : public InspectionContext {
   EventLoop::Timer build_flag_timer_{resources.loop, [this] { poll_build_flag(); }};
   std::minstd_rand shadow_generator_;
   RateLimiter shadow_limiter_;
+  std::size_t memory_limit_bytes_ = kMaxMemoryLimitBytes;
 };
 
 }  // namespace tocsin

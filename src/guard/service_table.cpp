@@ -117,15 +117,18 @@ void ServiceTable::Service::apply_settings(const GuardServiceSettings& settings)
   context.wake_waiting_sessions();
 }
 
-ServiceTable::ServiceTable(EventLoop& loop, AgentChannel& agent)
+ServiceTable::ServiceTable(EventLoop& loop, AgentChannel& agent, OomScore oom_score)
     : transfer_buffer_(std::make_unique_for_overwrite<char[]>(kTransferBufferBytes)),
       workers_(loop),
+      memory_budget_(loop, std::bind_front(&ServiceTable::visit_services, this),
+                     std::move(oom_score)),
       resources_{loop,
                  agent,
                  {transfer_buffer_.get(), kTransferBufferBytes},
                  [this](const ServiceContext& service) { return compute_session_limit(service); },
                  splice_pipe_,
-                 workers_},
+                 workers_,
+                 memory_budget_},
       descriptor_limit_(get_descriptor_limit()) {}
 
 Result<> ServiceTable::apply_configuration(const std::vector<GuardServiceSettings>& configuration,

@@ -14,7 +14,7 @@ namespace tocsin {
 // The services of the guard process, and the division of its descriptors among them.
 class ServiceTable {
  public:
-  ServiceTable(EventLoop& loop, AgentChannel& agent);
+  ServiceTable(EventLoop& loop, AgentChannel& agent, OomScore oom_score);
 
   // On an error the previous services stay as they were. A port that cannot be opened is an error
   // only if is_reload; otherwise it is retried, so that the other services start.
@@ -23,6 +23,7 @@ class ServiceTable {
 
   [[nodiscard]] ServiceContext* find_service(const std::string& name);
   void visit_services(const std::function<void(ServiceContext&)>& visitor);
+  [[nodiscard]] MemoryBudget& get_memory_budget() { return memory_budget_; }
 
  private:
   // One listener of a service.
@@ -63,6 +64,7 @@ class ServiceTable {
   std::unique_ptr<char[]> transfer_buffer_;
   SplicePipe splice_pipe_;
   WorkerThreads workers_;
+  MemoryBudget memory_budget_;
   GuardResources resources_;
   std::size_t descriptor_limit_;
   std::map<std::string, Service> services_;

@@ -69,6 +69,7 @@ void HostResources::poll_resources() {
   poll_time_ = TimePoint::max();
   const TimePoint current_time = get_current_time();
   available_bytes_ = read_available_memory();
+  update_guard_limit();
   // A handler may destroy any reservation.
   std::vector<std::weak_ptr<ReplicaReservation>> changed_reservations;
   for (const auto& reservation : budget_.rebalance(available_bytes_, current_time))
@@ -87,6 +88,21 @@ void HostResources::poll_resources() {
   const auto growth_seconds =
       std::min<std::uint64_t>(spare_bytes / kMaxGrowthBytesPerSecond, kMaxIdlePollInterval / 1s);
   schedule_rebalance(std::max<Duration>(kIdlePollInterval, std::chrono::seconds(growth_seconds)));
+}
+
+void HostResources::set_guard_limit_handler(std::function<void(std::uint64_t)> handler) {
+  on_guard_limit_ = std::move(handler);
+  schedule_rebalance();
+}
+
+// What the guard uses is not available, so it ends up with a fifth.
+void HostResources::update_guard_limit() {
+  const std::uint64_t limit_bytes = available_bytes_ / 4;
+  const std::uint64_t previous_bytes = guard_limit_bytes_.value_or(0);
+  const std::uint64_t change_bytes =
+      std::max(limit_bytes, previous_bytes) - std::min(limit_bytes, previous_bytes);
+  if (!on_guard_limit_ || (guard_limit_bytes_ && change_bytes <= previous_bytes / 8)) return;
+  on_guard_limit_(guard_limit_bytes_.emplace(limit_bytes));
 }
 
 void HostResources::poll_own_quota() {

@@ -48,6 +48,9 @@ class HostResources : public asio::execution_context::service {
   // Why the budget denies a replica of the service.
   [[nodiscard]] std::string describe_denial(const ReplicaReservation& reservation) const;
 
+  // The handler gets the guard's part of the available memory, and again after each large change.
+  void set_guard_limit_handler(std::function<void(std::uint64_t limit_bytes)> handler);
+
   // Gives the calling process CpuPriority::Lease whenever its own quota allows that.
   void raise_own_priority();
   [[nodiscard]] bool can_raise_priority() const { return can_raise_priority_; }
@@ -68,6 +71,7 @@ class HostResources : public asio::execution_context::service {
 
   void shutdown() override {}
   void poll_resources();
+  void update_guard_limit();
   void poll_own_quota();
   void enforce_own_quota(TimePoint current_time);
   void update_group_priority(TimePoint current_time);
@@ -80,6 +84,8 @@ class HostResources : public asio::execution_context::service {
   asio::steady_timer group_timer_;
   TimePoint poll_time_ = TimePoint::max();
   std::uint64_t available_bytes_ = 0;
+  std::optional<std::uint64_t> guard_limit_bytes_;
+  std::function<void(std::uint64_t)> on_guard_limit_;
 
   bool can_raise_priority_ = false;
   CpuPriority own_priority_ = CpuPriority::Normal;

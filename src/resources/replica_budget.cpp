@@ -128,9 +128,19 @@ class ReplicaBudget::Pass {
 
   [[nodiscard]] bool is_suspended() const { return current_time_ < budget_.suspension_end_time_; }
 
+  // Without the first workers that are still measuring their size.
+  [[nodiscard]] std::size_t count_unused_replicas() const {
+    std::size_t replica_count = 0;
+    for (const Entry& entry : reservations_) {
+      if (entry->state == State::Granted && entry->size->measured_bytes)
+        replica_count += entry->spare_count + (has_work(*entry) ? 0 : 1);
+    }
+    return replica_count;
+  }
+
   // The factor leaves a gap to fits_unused_replica, so that small changes restart no replica.
   [[nodiscard]] bool has_excess() const {
-    return is_suspended() ||
+    return is_suspended() || count_unused_replicas() > kMaxReplicaCount ||
            3 * sum_held_bytes(State::Granted) > 4 * (free_bytes_ + get_released_bytes());
   }
 

@@ -40,6 +40,23 @@ TEST_F(SessionLogBudgetTest, retains_a_long_session_beside_short_ones_that_excee
   EXPECT_TRUE(session->has_whole_stream());
 }
 
+TEST_F(SessionLogBudgetTest, bounds_idle_sessions_whose_single_frame_exceeds_their_share) {
+  for (int index = 0; index < 4000; ++index) add_session(1, 64 << 10);
+  EXPECT_LE(log_.get_allocated_bytes(), SessionLog::kMaxOpenBytes);
+}
+
+TEST_F(SessionLogBudgetTest, keeps_the_logins_and_the_latest_session_under_a_lower_limit) {
+  const auto first = add_session(1, 100);
+  first->record.append_frame(Bytes(20000, 'x'), true, true);
+  for (int index = 0; index < 1000; ++index) add_session(1, 20000);
+  const auto latest = add_session(25, 16 << 10);
+  log_.set_memory_limit(8 << 20);
+  EXPECT_LE(log_.get_allocated_bytes(), 8U << 20);
+  EXPECT_EQ(first->record.get_view().bytes, Bytes(100, '.'));
+  EXPECT_FALSE(first->has_whole_stream());
+  EXPECT_TRUE(latest->has_whole_stream());
+}
+
 TEST_F(SessionLogBudgetTest, retains_the_latest_session_when_idle_ones_close_after_it) {
   std::vector<SessionLog::Handle> idle_sessions;
   while (idle_sessions.size() < 50) idle_sessions.push_back(add_session(25, 16 << 10));

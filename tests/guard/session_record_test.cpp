@@ -40,6 +40,28 @@ RC_GTEST_PROP(SessionRecordProperty, retains_whole_requests_from_the_head_and_th
   RC_ASSERT(record.is_truncated() == (retained_count < request_count));
 }
 
+RC_GTEST_PROP(SessionRecordProperty, stays_consistent_when_it_keeps_only_its_ends, ()) {
+  constexpr std::size_t kMaxBytes = 2048;
+  SessionRecord record;
+  if (draw_size(0, 1) == 0) record.mark_boundaries_inferred();
+  std::size_t input_bytes = 0;
+  for (std::size_t index = 0, frame_count = draw_size(1, 100); index < frame_count; ++index) {
+    const Bytes frame(draw_size(1, *rc::gen::element(10, 500, 4096)), static_cast<char>(index));
+    record.append_frame(frame, index == 0 || draw_size(0, 1) == 0, true);
+    record.enforce_limits(kLimits);
+    input_bytes += frame.size();
+    if (draw_size(0, 3) != 0) continue;
+    const bool may_continue = draw_size(0, 1) == 0;
+    record.keep_ends(kMaxBytes, may_continue);
+    const SessionView view = record.get_view();
+    RC_ASSERT(view.bytes.size() <= kMaxBytes && !view.frames.empty());
+    RC_ASSERT(view.frames.back().end_offset == view.bytes.size());
+    RC_ASSERT(std::ranges::is_sorted(view.frames, {}, &FrameBoundary::end_offset));
+    RC_ASSERT(record.is_truncated() == (view.bytes.size() < input_bytes));
+    RC_ASSERT(!may_continue || view.bytes.back() == frame.back());
+  }
+}
+
 RC_GTEST_PROP(SessionRecordProperty, retains_the_latest_input_across_inferred_boundaries, ()) {
   constexpr RetentionLimits kStreamLimits{.max_bytes = 65536, .max_frame_count = 256};
   SessionRecord record;

@@ -102,6 +102,30 @@ TEST(ReplicaBudget, bounds_the_count_of_replicas_without_work) {
   EXPECT_EQ(host.reserve_replica(Purpose::UrgentJob)->state, State::Granted);
 }
 
+TEST(ReplicaBudget, releases_the_first_workers_beyond_the_count_once_they_have_measured) {
+  FakeHost host(1 << 20);
+  std::vector<Reservation> workers(70);
+  for (Reservation& worker : workers) {
+    host.size = std::make_shared<ReplicaSize>(ReplicaSize{kReplicaBytes});
+    worker = host.reserve_replica(Purpose::Idle, 2);
+    ASSERT_EQ(worker->state, State::Granted);
+  }
+  for (const Reservation& worker : workers) worker->size->measured_bytes = kMebibyte;
+  host.rebalance();
+  for (Reservation& worker : workers) {
+    if (worker->state != State::Revoked) continue;
+    host.size = worker->size;
+    host.end_helper(worker);
+    worker = host.reserve_replica(Purpose::Idle, 2);
+  }
+  EXPECT_EQ(host.budget.count_replicas(), ReplicaBudget::kMaxReplicaCount);
+  ASSERT_EQ(workers.front()->state, State::Waiting);
+  workers.front()->purpose = Purpose::Job;
+  host.rebalance();
+  EXPECT_EQ(std::ranges::count(workers, State::Granted, &ReplicaReservation::state),
+            ReplicaBudget::kMaxReplicaCount + 1);
+}
+
 TEST(ReplicaBudget, passes_the_memory_of_one_replica_on_in_order_of_precedence) {
   FakeHost host(400);
   Reservation worker = host.reserve_replica(Purpose::Idle);

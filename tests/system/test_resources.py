@@ -3,6 +3,7 @@
 import contextlib
 import os
 import signal
+import socket
 import subprocess
 from pathlib import Path
 
@@ -113,6 +114,33 @@ def test_replicas_die_before_a_service_that_grows(create_cluster, memory):
     memory.set_limit(memory.get_anonymous_mebibytes() + 32)
     assert send_request(host, b"HASH label") == b"OK\n"
     assert send_request(host, b"STATUS") == status
+
+
+def test_guard_gives_up_the_history_of_idle_connections(create_cluster, memory):
+    sink = """import socket, sys
+listener, connections = socket.create_server(("127.0.0.1", int(sys.argv[1]))), []
+while True:
+    connections.append(listener.accept()[0])
+    if connections[-1].makefile("rb").readline():
+        connections[-1].send(b"OK")
+"""
+    (host,) = create_cluster(1)
+    add_service(host, command=["/usr/bin/python3", "-c", sink, "{port}"])
+    start_with_wrapper(host, *memory.get_wrapper())
+    wait_until_ready(host)
+
+    def get_log_mebibytes():
+        return host.get_service_status()["guard"]["session_log_bytes"] >> 20
+
+    with contextlib.ExitStack() as stack:
+        for _ in range(250):
+            client = stack.enter_context(socket.create_connection(("127.0.0.1", host.port), 60))
+            client.sendall(b"x" * 300_000 + b"\n")
+            assert client.recv(2) == b"OK"
+        assert get_log_mebibytes() > 64
+        memory.set_limit(memory.get_anonymous_mebibytes() + 128)
+        wait_until(lambda: get_log_mebibytes() < 32)
+    assert not host.read_events("service_stopped")
 
 
 def test_check_is_repeated_when_memory_returns(create_cluster, memory):

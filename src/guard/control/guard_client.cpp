@@ -338,6 +338,12 @@ void GuardClient::set_gate_override(const std::string& service, TimePoint deadli
   implementation_->send_gate_command(command);
 }
 
+void GuardClient::set_memory_limit(std::uint64_t limit_bytes) {
+  Command command;
+  command.set_memory_limit_bytes(limit_bytes);
+  implementation_->send_gate_command(command);
+}
+
 void GuardClient::add_filter(const std::string& service, const BugId& bug_id, Bytes encoded_filter,
                              CompletionHandler handler) {
   implementation_->send_request(

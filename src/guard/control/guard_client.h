@@ -89,6 +89,8 @@ class GuardClient final : public SessionCapture,
   void set_lease_deadline(TimePoint deadline,
                           const std::vector<std::string>& closed_services = {}) override;
   void set_gate_override(const std::string& service, TimePoint deadline) override;
+  // For all services together. Without a call, only the bounds of each service apply.
+  void set_memory_limit(std::uint64_t limit_bytes);
 
   void add_filter(const std::string& service, const BugId& bug_id, Bytes encoded_filter,
                   CompletionHandler handler = {}) override;

@@ -18,6 +18,12 @@ ByteView ReplyRecord::add_output(ByteView output, std::size_t max_bytes) {
   return output;
 }
 
+void ReplyRecord::shrink_to(std::size_t max_bytes) {
+  if (bytes_.size() + replies_.size() * sizeof(Reply) > max_bytes) erase_middle_replies(max_bytes);
+  bytes_.shrink_to_fit();
+  replies_.shrink_to_fit();
+}
+
 void ReplyRecord::erase_middle_replies(std::size_t max_bytes) {
   // Returns the end of the replies that fit, and their size.
   const auto take_replies = [](auto reply, auto end, std::size_t budget_bytes) {

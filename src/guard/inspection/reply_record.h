@@ -18,6 +18,8 @@ class ReplyRecord {
   void add_input(std::size_t byte_count) { input_bytes_ += byte_count; }
   // Returns the bytes that it has kept.
   ByteView add_output(ByteView output, std::size_t max_bytes = kDefaultMaxBytes);
+  // Applies max_bytes now, and frees the unused capacity.
+  void shrink_to(std::size_t max_bytes);
 
   // Calls the visitor, in order, with the number of input bytes before each reply, and the reply.
   void visit_replies(const std::function<void(std::uint64_t, ByteView)>& visitor) const;

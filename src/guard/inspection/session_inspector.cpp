@@ -233,7 +233,7 @@ void SessionInspector::copy_input(ByteView last_frame) {
   }
   // The log shrinks its sessions when they use too much memory, and so must the copies.
   if (input_copy_.size() > settings.max_session_bytes ||
-      (!input_copy_.empty() && context_.log.get_allocated_bytes() > SessionLog::kOpenBudgetBytes)) {
+      (!input_copy_.empty() && context_.log.is_over_budget())) {
     can_copy_input_ = false;
     Bytes().swap(input_copy_);
   }

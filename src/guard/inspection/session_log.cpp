@@ -22,6 +22,8 @@ constexpr std::uint64_t kEagerReplyCount = 32;
 constexpr std::size_t kMaxDeferredReplyCount = 128;
 // Sources are sought for this many messages at each end of a session.
 constexpr std::size_t kSearchedMessageCount = 4;
+// Even if the minimized sessions alone exceed the budget, an exploit stays among the latest.
+constexpr std::size_t kMinWholeSessionCount = 16;
 
 std::uint64_t hash_client(const LoggedSession& session) {
   return std::hash<asio::ip::address>()(session.client.address());
@@ -128,10 +130,12 @@ SessionLog::Handle SessionLog::open_session(std::uint64_t session_id, const Sock
 }
 
 void SessionLog::add_output(Handle session, ByteView output) {
-  const bool is_over_budget = get_tier(Retention::Open).used_bytes > kOpenBudgetBytes;
-  output =
-      session->replies.add_output(output, ReplyRecord::kDefaultMaxBytes / (is_over_budget ? 4 : 1));
-  if (output.empty() || session->unindexed_input_offset) return;
+  const bool is_full = get_tier(Retention::Open).used_bytes > scale_budget(kOpenBudgetBytes);
+  output = session->replies.add_output(output, ReplyRecord::kDefaultMaxBytes / (is_full ? 4 : 1));
+  if (output.empty()) return;
+  update_used_bytes(*session);
+  set_reducible(*session, true);
+  if (session->unindexed_input_offset) return;
   if (session->replies.get_reply_count() > kEagerReplyCount) {
     session->unindexed_input_offset = session->replies.get_input_bytes();
     unindexed_sessions_[{hash_client(*session), session->session_id}] = session;
@@ -201,8 +205,40 @@ void SessionLog::enforce_limits(Handle session, RetentionLimits limits) {
   update_used_bytes(*session);
   const std::size_t byte_count = session->record.get_allocated_bytes();
   set_excess_bytes(*session, byte_count - std::min(byte_count, kReducedSessionBytes));
-  while (excess_bytes_ > kOpenBudgetBytes && large_sessions_.size() > 1)
+  set_reducible(*session, true);
+  while (excess_bytes_ > scale_budget(kOpenBudgetBytes) && large_sessions_.size() > 1)
     reduce_oldest_session(limits);
+  minimize_oldest_sessions();
+}
+
+void SessionLog::set_memory_limit(std::size_t limit_bytes) {
+  memory_limit_bytes_ = std::min(limit_bytes, kMaxMemoryLimitBytes);
+  for (LoggedSession& session : get_tier(Retention::Open).sessions) {
+    if (archive_bytes_ <= scale_budget(kArchiveBudgetBytes)) break;
+    discard_archive(session);
+  }
+  minimize_oldest_sessions();
+}
+
+// A reducible session becomes the last to be minimized.
+void SessionLog::set_reducible(LoggedSession& session, bool is_reducible) {
+  auto& position = session.reducible_position;
+  if (position && is_reducible)
+    return reducible_sessions_.splice(reducible_sessions_.end(), reducible_sessions_, *position);
+  if (position) reducible_sessions_.erase(*std::exchange(position, std::nullopt));
+  if (is_reducible) position = reducible_sessions_.insert(reducible_sessions_.end(), &session);
+}
+
+void SessionLog::minimize_oldest_sessions() {
+  while (get_tier(Retention::Open).used_bytes > scale_budget(kMaxOpenBytes) &&
+         reducible_sessions_.size() > kMinWholeSessionCount) {
+    LoggedSession& session = *reducible_sessions_.front();
+    session.record.keep_ends(kMinSessionBytes, /*may_continue=*/!session.is_answered);
+    session.replies.shrink_to(kMinSessionBytes);
+    update_used_bytes(session);
+    set_excess_bytes(session, 0);
+    set_reducible(session, false);
+  }
 }
 
 void SessionLog::update_archive(LoggedSession& session, const RetentionLimits& limits) {
@@ -217,7 +253,7 @@ void SessionLog::update_archive(LoggedSession& session, const RetentionLimits& l
     return;
   }
   archive_bytes_ += session.archive->get_allocated_bytes();
-  if (archive_bytes_ > kArchiveBudgetBytes ||
+  if (archive_bytes_ > scale_budget(kArchiveBudgetBytes) ||
       session.archive->exceeds_limits(
           {kArchiveByteFactor * limits.max_bytes, kArchiveFrameFactor * limits.max_frame_count}))
     discard_archive(session);
@@ -249,6 +285,7 @@ void SessionLog::close_session(Handle session) {
   index_replies(session);
   release_sources(*session);
   set_excess_bytes(*session, 0);
+  set_reducible(*session, false);
   discard_archive(*session);
   if (session->record.empty()) return erase_session(session);
   // A frame that was classified and not forwarded has enlarged the record without enforce_limits.

@@ -60,6 +60,8 @@ struct LoggedSession {
   // Set while an open session's record exceeds kReducedSessionBytes.
   std::optional<std::list<LoggedSession*>::iterator> large_session_position;
   std::size_t excess_bytes = 0;  // By how much.
+  // Set for an open session, from its latest frame until it is minimized.
+  std::optional<std::list<LoggedSession*>::iterator> reducible_position;
   // The last shared replica that ran the session, and so has its tokens. Only screening uses it.
   mutable std::uint64_t replica_number = 0;
   // Its input ends a replica, so screening does not replay it as a source.
@@ -82,7 +84,9 @@ struct LoggedSession {
 // Bounds: closed sessions use at most kMaxClosedBytes; those with the oldest input go first. Each
 // open session has kReducedSessionBytes, and they share kOpenBudgetBytes for the excess. Beyond
 // that the sessions with the oldest input lose their excess, so idle ones never cut a new one.
-// Archives share kArchiveBudgetBytes.
+// If all open sessions still exceed kMaxOpenBytes, those with the oldest input keep only
+// kMinSessionBytes of input, and as much of replies. Archives share kArchiveBudgetBytes.
+// set_memory_limit lowers those three budgets in proportion.
 // A login must outlast the sessions that use it, so older sessions that issued a token get another
 // kMaxTokenBytes, and so do those whose token was repeated most recently.
 // Only the first replies of a session are indexed for tokens at once. The others wait until it
@@ -97,6 +101,8 @@ class SessionLog {
   static constexpr std::size_t kMaxReferencedBytes = std::size_t{32} << 20;
   static constexpr std::size_t kOpenBudgetBytes = std::size_t{128} << 20;
   static constexpr std::size_t kReducedSessionBytes = std::size_t{32} << 10;
+  static constexpr std::size_t kMaxOpenBytes = std::size_t{192} << 20;
+  static constexpr std::size_t kMinSessionBytes = std::size_t{2} << 10;
   static constexpr std::size_t kArchiveBudgetBytes = std::size_t{64} << 20;
   // The limits of one archive, as multiples of RetentionLimits.
   static constexpr std::size_t kArchiveByteFactor = 8;
@@ -110,6 +116,11 @@ class SessionLog {
   // Call it after each frame that stays in the session's record.
   void enforce_limits(Handle session, RetentionLimits limits);
   void close_session(Handle session);
+  // For the open sessions and their archives. It takes effect at once.
+  void set_memory_limit(std::size_t limit_bytes);
+  [[nodiscard]] bool is_over_budget() const {
+    return get_allocated_bytes() > scale_budget(kOpenBudgetBytes);
+  }
 
   // Returns the other sessions from the same address whose replies hold a token that `frame`
   // repeats, and keeps them in the log for longer.
@@ -135,6 +146,8 @@ class SessionLog {
   [[nodiscard]] std::size_t get_allocated_bytes() const;
 
  private:
+  static constexpr std::size_t kMaxMemoryLimitBytes = kMaxOpenBytes + kArchiveBudgetBytes;
+
   struct Tier {
     std::list<LoggedSession> sessions;  // The next to be evicted is first.
     std::size_t used_bytes = 0;
@@ -160,15 +173,22 @@ class SessionLog {
   void update_archive(LoggedSession& session, const RetentionLimits& limits);
   void discard_archive(LoggedSession& session);
   void reduce_oldest_session(RetentionLimits limits);
+  void set_reducible(LoggedSession& session, bool is_reducible);
+  void minimize_oldest_sessions();
+  [[nodiscard]] std::size_t scale_budget(std::size_t budget_bytes) const {
+    return budget_bytes / (kMaxMemoryLimitBytes >> 10) * (memory_limit_bytes_ >> 10);
+  }
   void move_session(Handle session, Retention retention);
   void release_sources(LoggedSession& session);
   void evict_sessions();
   void erase_session(Handle session);
 
   std::array<Tier, 5> tiers_;
-  std::list<LoggedSession*> large_sessions_;  // The one with the oldest input is first.
-  std::size_t excess_bytes_ = 0;              // Their sum.
+  std::list<LoggedSession*> large_sessions_;      // The one with the oldest input is first.
+  std::size_t excess_bytes_ = 0;                  // Their sum.
+  std::list<LoggedSession*> reducible_sessions_;  // In the same order.
   std::size_t archive_bytes_ = 0;
+  std::size_t memory_limit_bytes_ = kMaxMemoryLimitBytes;
   mutable std::unordered_map<std::uint64_t, Handle> sessions_by_token_key_;
   mutable std::unordered_map<std::uint64_t, Handle> issuing_sessions_by_id_;
   // Those with an unindexed_input_offset, by the hash of their address and by their ID.

@@ -37,6 +37,35 @@ void SessionRecord::enforce_limits(const RetentionLimits& limits) {
   if (bytes_.capacity() > 4 * std::max(limits.max_bytes, bytes_.size())) bytes_.shrink_to_fit();
 }
 
+void SessionRecord::keep_ends(std::size_t max_bytes, bool may_continue) {
+  if (bytes_.size() > max_bytes) {
+    const std::size_t end_bytes = max_bytes / 2;
+    std::size_t head_end = 0;
+    for (std::size_t index = 1; index <= get_head_frame_count() && get_offset(index) <= end_bytes;
+         ++index) {
+      if (starts_request_[index] != 0) head_end = index;
+    }
+    std::size_t tail_begin = head_end;
+    while (tail_begin < frames_.size() &&
+           (starts_request_[tail_begin] == 0 || bytes_.size() - get_offset(tail_begin) > end_bytes))
+      ++tail_begin;
+    const bool keeps_fragment = tail_begin == frames_.size() && (may_continue || head_end == 0);
+    if (tail_begin == frames_.size()) is_last_request_cut_ = keeps_fragment;
+    erase_frames(head_end, tail_begin - (keeps_fragment ? 1 : 0));
+    if (keeps_fragment) {
+      const std::size_t offset = get_offset(head_end);
+      bytes_.erase(offset, std::max(bytes_.size() - offset, end_bytes) - end_bytes);
+      frames_.back().end_offset = static_cast<std::uint32_t>(bytes_.size());
+      starts_request_.back() = 1;
+      max_head_frame_count_ = head_end;
+      is_truncated_ = true;
+    }
+  }
+  bytes_.shrink_to_fit();
+  frames_.shrink_to_fit();
+  starts_request_.shrink_to_fit();
+}
+
 bool SessionRecord::fits_limits(std::size_t begin, std::size_t end, const RetentionLimits& limits,
                                 std::size_t eighth_count) const {
   const std::size_t frame_count = end - begin;

@@ -38,6 +38,9 @@ class SessionRecord {
   [[nodiscard]] bool exceeds_limits(const RetentionLimits& limits) const {
     return !fits_limits(0, frames_.size(), limits, 8);
   }
+  // Keeps whole requests, up to half of max_bytes at each end. Of a longer last one, the last
+  // bytes stay if it may_continue, or if nothing else would.
+  void keep_ends(std::size_t max_bytes, bool may_continue);
   void shrink_to_fit() { bytes_.shrink_to_fit(); }
 
   [[nodiscard]] SessionView get_view() const { return {bytes_, frames_, total_frame_count_}; }

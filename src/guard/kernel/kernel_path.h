@@ -57,6 +57,10 @@ class KernelPath {
   [[nodiscard]] virtual std::vector<ObservedSession> get_recent_sessions() = 0;
   [[nodiscard]] virtual std::vector<ObservedSession> get_suspect_sessions(
       const std::vector<Bytes>& hints) = 0;
+  // An estimate for the waiting packets and the screened streams.
+  [[nodiscard]] virtual std::size_t count_used_bytes() const = 0;
+  // Call it after a change of ServiceContext::get_memory_limit.
+  virtual void enforce_memory_limit() = 0;
   virtual void fill_status(GuardServiceStatus& status) const = 0;
 };
 

@@ -33,6 +33,7 @@ ClientSession::~ClientSession() {
   set_wait_reason(WaitReason::None);
   end_history();
   --service_.open_session_count;
+  service_.resources.memory_budget.schedule_review();
 }
 
 void ClientSession::set_listener_index(std::size_t listener_index) {
@@ -117,6 +118,7 @@ void ClientSession::forward_input(ByteView input) {
   if (session.replies.get_input_bytes() == 0) service_.log.retain_sources(session, input);
   session.replies.add_input(input.size());
   record_progress();
+  service_.resources.memory_budget.schedule_review();
   if (shadow_delay_) shadow_timer_.start_if_idle(*shadow_delay_);
 }
 

@@ -9,6 +9,7 @@
 
 #include "platform/clock.h"
 #include "platform/heap.h"
+#include "platform/oom_score.h"
 #include "platform/random.h"
 #include "platform/signals.h"
 #include "platform/system_load.h"
@@ -56,6 +57,10 @@ Bytes generate_random_bytes(std::size_t length) {
 void configure_compact_heap() {}
 
 void release_free_heap() { _heapmin(); }
+
+OomScore::OomScore() = default;
+
+void OomScore::set_raised(bool is_raised) { is_raised_ = is_raised; }
 
 std::size_t count_usable_cores() { return GetActiveProcessorCount(ALL_PROCESSOR_GROUPS); }
 

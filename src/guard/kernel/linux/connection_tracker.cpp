@@ -47,8 +47,14 @@ void ConnectionTracker::add_packet(QueuedPacket packet) {
       connection_->get_stream().may_repeat_received_input(packet.get_header().sequence))
     query_socket();
   query_interval_ = kIdleQueryInterval;
-  if (phase_ == Phase::Following) return connection_->add_packet(std::move(packet));
+  if (phase_ == Phase::Following) return forward_packet(std::move(packet));
   waiting_packets_.push_back(std::move(packet));
+}
+
+void ConnectionTracker::forward_packet(QueuedPacket packet) {
+  if (!connection_->get_stream().is_beyond_hole(packet.get_header().sequence) ||
+      (has_socket_ && (packet.is_reset() || handlers_.has_spare_memory())))
+    connection_->add_packet(std::move(packet));
 }
 
 void ConnectionTracker::add_reset(QueuedPacket packet) {
@@ -69,8 +75,17 @@ void ConnectionTracker::query_socket() {
   query_interval_ = kMinQueryInterval;
   if (phase_ != Phase::Following) return;
   phase_ = Phase::Querying;
+  queried_end_ = connection_ ? connection_->get_stream().find_unacknowledged_end() : std::nullopt;
   relay_.query_connection(location_, request_id_ = generate_request_id());
   timer_.start(kQueryTimeout);
+}
+
+void ConnectionTracker::release_received_input() {
+  if (!connection_ || !connection_->get_stream().find_unacknowledged_end() || has_discarded_input())
+    return;
+  const Duration interval = query_interval_;
+  query_socket();
+  query_interval_ = interval;
 }
 
 void ConnectionTracker::handle_socket_state(std::uint64_t request_id,
@@ -91,10 +106,8 @@ void ConnectionTracker::handle_socket_state(std::uint64_t request_id,
   }
   ScreenedStream& stream = connection_->get_stream();
   if (has_socket_) stream.acknowledge(socket.receive_next);
-  for (QueuedPacket& packet : std::exchange(waiting_packets_, {})) {
-    if (has_socket_ || !stream.is_beyond_hole(packet.get_header().sequence))
-      connection_->add_packet(std::move(packet));
-  }
+  for (QueuedPacket& packet : std::exchange(waiting_packets_, {}))
+    forward_packet(std::move(packet));
   if (stream.is_end_acknowledged() && !connection_->awaits_reply()) return handlers_.on_end();
   timer_.start(query_interval_);
 }
@@ -194,9 +207,7 @@ void ConnectionTracker::repeat_packets() {
 }
 
 void ConnectionTracker::abandon_connection() {
-  if (is_reset_pending() ||
-      (connection_ && connection_->get_stream().has_unapproved_passed_input()))
-    send_reset();
+  if (is_reset_pending() || has_unapproved_passed_input()) send_reset();
 }
 
 bool ConnectionTracker::has_held_input() const {

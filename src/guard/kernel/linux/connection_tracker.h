@@ -15,6 +15,8 @@ class ConnectionTracker {
   struct Handlers {
     // Returns the connection's sessions in the capture.
     std::function<std::vector<CapturedSession>(const ConnectionState&)> read_history;
+    // If false, a segment beyond a hole is dropped, and the client sends it again.
+    std::function<bool()> has_spare_memory;
     std::function<void()> on_end;  // Destroys the object.
   };
 
@@ -29,6 +31,8 @@ class ConnectionTracker {
   void handle_socket_state(std::uint64_t request_id, const ConnectionState& socket);
   // The connection may have ended, or been replaced.
   void query_socket();
+  // Queries the socket, if that can show that the stream need no longer keep some input.
+  void release_received_input();
 
   // Call one of these before destruction. After abandon_connection, no input is readable that
   // screening has not approved.
@@ -38,6 +42,15 @@ class ConnectionTracker {
   [[nodiscard]] std::size_t count_used_bytes() const;
   // Also true while a reset is pending.
   [[nodiscard]] bool has_held_input() const;
+  // Whether the socket has input beyond a hole, which no other object could screen.
+  [[nodiscard]] bool has_unapproved_passed_input() const {
+    return connection_ && connection_->get_stream().has_unapproved_passed_input();
+  }
+  // Whether the socket lacked approved input at the last query, and none has been approved since.
+  [[nodiscard]] bool has_discarded_input() const {
+    return phase_ == Phase::Following && connection_ && queried_end_ &&
+           connection_->get_stream().find_unacknowledged_end() == queried_end_;
+  }
   // Whether the socket, which expects receive_next, has input that bypassed the guard, and none is
   // held.
   [[nodiscard]] bool has_missed_input(std::uint32_t receive_next) const {
@@ -57,6 +70,7 @@ class ConnectionTracker {
     Reset,     // The client's remaining packets are dropped.
   };
 
+  void forward_packet(QueuedPacket packet);
   void accept_packets_without_input(const ConnectionState& socket);
   void adopt_connection(ConnectionState socket);
   void handle_outcome(ScreenedConnection::Outcome outcome);
@@ -76,8 +90,9 @@ class ConnectionTracker {
   std::optional<QueuedPacket> rejected_packet_;  // Only if the handshake may be incomplete.
   std::uint64_t request_id_ = 0;
   bool has_full_socket_ = false;
-  bool has_socket_ = false;          // At the last query.
-  std::size_t unqueried_bytes_ = 0;  // Of input since then.
+  bool has_socket_ = false;                  // At the last query.
+  std::size_t unqueried_bytes_ = 0;          // Of input since then.
+  std::optional<std::int64_t> queried_end_;  // ScreenedStream::find_unacknowledged_end then.
   Duration query_interval_{};
   std::optional<ReplyDrain> drain_;
   TimePoint drain_start_time_;

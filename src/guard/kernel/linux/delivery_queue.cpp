@@ -18,7 +18,7 @@ constexpr Duration kDatagramOrderTimeout = seconds(10);
 constexpr Duration kConnectionOrderTimeout = seconds(2);
 constexpr std::size_t kOrderedDatagramBytes = 4096;  // An Ethernet frame, with its overhead.
 constexpr std::size_t kMinOrderedCount = 256;
-constexpr std::size_t kMinSpareBytes = std::size_t{4} << 20;
+constexpr std::size_t kMinSpareDivisor = 12;  // Of the limit on waiting input.
 constexpr Duration kStallTimeout = seconds(1);
 constexpr Duration kMaxSettlingDuration = seconds(5);
 // A socket can close this long before the agent reports the end of the service.
@@ -109,7 +109,8 @@ void DeliveryQueue::insert_packet(QueuedPacket packet, const std::optional<Socke
   }
   if (packet.get_protocol() == Protocol::Udp) {
     // A socket that is not read must leave memory for the input of the others.
-    if (socket && !packet.was_held() && relay_.get_spare_bytes() < kMinSpareBytes &&
+    if (socket && !packet.was_held() &&
+        relay_.get_spare_bytes() < relay_.get_queue_limit() / kMinSpareDivisor &&
         get_current_time() > receiver.progress_time + kStallTimeout)
       return relay_.record_lost_datagram(LossCause::MemoryLimit);
     return insert_by_arrival(receiver.datagrams, std::move(packet));

@@ -60,6 +60,12 @@ class Attachment {
     bypass_.remove_all_flows();
     if (screener_) screener_->cancel_bypass_requests();
   }
+  [[nodiscard]] std::size_t get_stream_bytes() const {
+    return screener_ ? screener_->get_stream_bytes() : 0;
+  }
+  void enforce_memory_limit() {
+    if (screener_) screener_->enforce_limits();
+  }
   void end_sessions() {
     screener_.reset();
     inspector_.reset();
@@ -300,6 +306,14 @@ class LinuxKernelPath final : public KernelPath {
   std::vector<ObservedSession> get_suspect_sessions(const std::vector<Bytes>& hints) override {
     if (!attachment_) return {};
     return attachment_->get_reader().get_suspect_sessions(hints);
+  }
+
+  std::size_t count_used_bytes() const override {
+    return relay_.get_queued_bytes() + (attachment_ ? attachment_->get_stream_bytes() : 0);
+  }
+
+  void enforce_memory_limit() override {
+    if (attachment_) attachment_->enforce_memory_limit();
   }
 
   void fill_status(GuardServiceStatus& status) const override {

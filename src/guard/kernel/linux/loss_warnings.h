@@ -11,7 +11,7 @@
 namespace tocsin {
 
 // The limit at which input that had to wait was dropped.
-enum class LossCause : std::uint8_t { HoldTimeout, MemoryLimit, KernelQueue };
+enum class LossCause : std::uint8_t { HoldTimeout, MemoryLimit, KernelQueue, DiscardedInput };
 
 // Makes status warn for a minute after such a loss.
 class LossWarnings {
@@ -34,6 +34,7 @@ class LossWarnings {
       "datagrams: they waited for hold_timeout; see dropped_datagram_count",
       "datagrams: its waiting input has reached the memory limit; see dropped_datagram_count",
       "packets: the kernel's queue overflowed before the guard read it; see queue_overflow_count",
+      "connections: segments that TCP discarded have reached the memory limit; see shed_count",
   };
 
   std::array<TimePoint, kTexts.size()> expiry_times_{};

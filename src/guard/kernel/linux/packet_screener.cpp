@@ -8,6 +8,13 @@ namespace {
 constexpr Duration kMinPollInterval = std::chrono::milliseconds(2);
 constexpr Duration kMaxPollInterval = std::chrono::seconds(2);
 constexpr Duration kBypassRetryInterval = std::chrono::milliseconds(1);
+constexpr Duration kReductionInterval = std::chrono::milliseconds(25);
+// Of the service's memory limit. It covers a session's objects and its minimized log.
+constexpr std::size_t kBytesPerSession = 8 << 10;
+// For a stream that keeps any input. It bounds the number of sessions that cannot be evicted.
+constexpr std::size_t kStreamOverheadBytes = 2 << 10;
+// For each packet.
+constexpr std::size_t kMaxSkippedSessionCount = 8;
 
 std::pair<Protocol, FlowKey> get_record_key(const CaptureRecord& header) {
   return {header.kind >= kDatagramRecord ? Protocol::Udp : Protocol::Tcp, header.flow};
@@ -24,7 +31,8 @@ PacketScreener::PacketScreener(ServiceContext& service, RelayClient& relay, Pack
       bypass_(bypass),
       cursors_(rings_.get_cursors()),
       poll_timer_(service.resources.loop, [this] { poll_capture(); }),
-      bypass_timer_(service.resources.loop, [this] { start_bypasses(); }) {}
+      bypass_timer_(service.resources.loop, [this] { start_bypasses(); }),
+      reduction_timer_(service.resources.loop, [this] { reduce_streams(); }) {}
 
 PacketScreener::~PacketScreener() {
   for (auto& [key, entry] : sessions_)
@@ -36,6 +44,10 @@ void PacketScreener::add_packet(QueuedPacket packet, std::size_t listener_index)
   const Key key(packet.get_protocol(), packet.get_header().flow);
   Entry& entry = find_or_create_session(packet, listener_index);
   input_order_.splice(input_order_.end(), input_order_, entry.position);
+  // A lost record may have been the end of its connection.
+  if (std::exchange(entry.capture_loss_count, capture_loss_count_) != capture_loss_count_ &&
+      entry.connection)
+    entry.connection->query_socket();
   entry.connection ? entry.connection->add_packet(std::move(packet))
                    : entry.flow->add_packet(std::move(packet));
   index_session(key, entry);
@@ -80,7 +92,7 @@ void PacketScreener::start_bypasses() {
     if (position == keys_by_session_id_.end()) continue;
     const Key key = position->second;
     const Entry& entry = sessions_.at(key);
-    if (entry.connection ? entry.connection->has_held_input() : entry.flow->has_held_input()) {
+    if (entry.has_held_input()) {
       bypass_requests_.insert(session_id);
     } else if (bypass_.add_flow(key.second, entry.connection ? kIpProtocolTcp : kIpProtocolUdp)) {
       erase_session(key);
@@ -105,7 +117,8 @@ PacketScreener::Entry& PacketScreener::find_or_create_session(const QueuedPacket
     entry.connection = std::make_unique<ConnectionTracker>(
         service_, relay_, listener_index, location,
         ConnectionTracker::Handlers{
-            std::bind_front(&PacketScreener::read_history, this, location.flow), on_end});
+            std::bind_front(&PacketScreener::read_history, this, location.flow),
+            [this] { return stream_bytes_ <= get_stream_budget(); }, on_end});
   }
   return entry;
 }
@@ -120,15 +133,52 @@ void PacketScreener::erase_session(Key key) {
 void PacketScreener::account_memory(const Key& key) {
   if (const auto entry = sessions_.find(key);
       entry != sessions_.end() && entry->second.connection) {
-    const std::size_t byte_count = entry->second.connection->count_used_bytes();
+    std::size_t byte_count = entry->second.connection->count_used_bytes();
+    if (byte_count > 0) byte_count += kStreamOverheadBytes;
     stream_bytes_ += byte_count - std::exchange(entry->second.accounted_bytes, byte_count);
+    service_.resources.memory_budget.schedule_review();
   }
-  while (sessions_.size() > service_.settings.max_connection_count ||
-         stream_bytes_ > kMaxStreamBytes) {
-    if (const auto& connection = sessions_.at(input_order_.front()).connection)
-      connection->abandon_connection();
-    erase_session(input_order_.front());
+  enforce_limits();
+}
+
+void PacketScreener::enforce_limits() {
+  evict_idle_sessions();
+  if (stream_bytes_ > get_stream_budget()) reduction_timer_.start_if_idle(kReductionInterval);
+}
+
+void PacketScreener::evict_idle_sessions() {
+  const std::size_t max_count = std::min(service_.settings.max_connection_count,
+                                         service_.get_memory_limit() / kBytesPerSession);
+  for (std::size_t skipped_count = 0;
+       sessions_.size() > max_count && skipped_count < kMaxSkippedSessionCount;) {
+    const Entry& entry = sessions_.at(input_order_.front());
+    if (!entry.is_idle()) {
+      input_order_.splice(input_order_.end(), input_order_, entry.position);
+      ++skipped_count;
+    } else {
+      erase_session(input_order_.front());
+    }
   }
+}
+
+void PacketScreener::reduce_streams() {
+  const std::size_t max_bytes = 2 * (get_stream_budget() + relay_.get_queue_limit());
+  for (auto next = sessions_.begin(); next != sessions_.end();) {
+    const auto& [key, entry] = *next++;
+    if (entry.accounted_bytes == 0) continue;
+    if (stream_bytes_ <= max_bytes ||
+        !(entry.is_idle() || entry.connection->has_discarded_input())) {
+      entry.connection->release_received_input();
+      continue;
+    }
+    if (entry.connection->has_unapproved_passed_input()) {
+      ++service_.counters.shed_count;
+      relay_.get_loss_warnings().record_loss(LossCause::DiscardedInput);
+    }
+    entry.connection->abandon_connection();
+    erase_session(key);
+  }
+  enforce_limits();
 }
 
 bool PacketScreener::follow_capture() {
@@ -146,11 +196,7 @@ bool PacketScreener::follow_capture() {
       records);
   sort_records(records);
   for (const CapturedRecord& record : records) handle_record(record);
-  if (!is_complete) {
-    for (auto& [key, entry] : sessions_) {
-      if (entry.connection) entry.connection->query_socket();
-    }
-  }
+  if (!is_complete) ++capture_loss_count_;
   return !records.empty();
 }
 

@@ -13,12 +13,14 @@ namespace tocsin {
 
 // The screened sessions of one attached service. It exists only while input is screened, and gives
 // the sessions their packets from the queues and their replies from the capture.
-// Bounds: max_connection_count sessions, whose streams keep kMaxStreamBytes. Beyond either, the
-// session with the oldest input ends, and its next packet starts a new one from the capture.
+// Bounds, which follow the service's memory limit:
+// - Beyond max_connection_count sessions, the idle one with the oldest input ends. Its client
+//   notices nothing, and its next packet starts a new session from the capture.
+// - A stream keeps input until its socket has it. Beyond get_stream_budget, segments beyond a hole
+//   are dropped, and the sockets are queried. Then the streams grow only by queued packets, parts
+//   of TLS records, and input that TCP discards. Beyond a higher limit the last two end a session.
 class PacketScreener {
  public:
-  static constexpr std::size_t kMaxStreamBytes = std::size_t{64} << 20;
-
   PacketScreener(ServiceContext& service, RelayClient& relay, PacketHolder& holder,
                  CaptureRings rings, BypassWriter& bypass);
   PacketScreener(const PacketScreener&) = delete;
@@ -34,6 +36,8 @@ class PacketScreener {
   [[nodiscard]] bool has_session(const QueuedPacket& packet) const {
     return sessions_.contains({packet.get_protocol(), packet.get_header().flow});
   }
+  [[nodiscard]] std::size_t get_stream_bytes() const { return stream_bytes_; }
+  void enforce_limits();
   // As in KernelPath.
   void bypass_session(std::uint64_t session_id);
   void cancel_bypass_requests() { bypass_requests_.clear(); }
@@ -46,7 +50,16 @@ class PacketScreener {
     std::unique_ptr<ScreenedFlow> flow;
     std::list<Key>::iterator position;
     std::size_t accounted_bytes = 0;
-    std::uint64_t session_id = 0;  // As in keys_by_session_id_.
+    std::uint64_t session_id = 0;          // As in keys_by_session_id_.
+    std::uint64_t capture_loss_count = 0;  // At its latest packet.
+
+    [[nodiscard]] bool has_held_input() const {
+      return connection ? connection->has_held_input() : flow->has_held_input();
+    }
+    // Whether its client would not notice its end.
+    [[nodiscard]] bool is_idle() const {
+      return !has_held_input() && !(connection && connection->has_unapproved_passed_input());
+    }
   };
 
   Entry& find_or_create_session(const QueuedPacket& packet, std::size_t listener_index);
@@ -54,6 +67,9 @@ class PacketScreener {
   void index_session(const Key& key, Entry& entry);
   void start_bypasses();
   void account_memory(const Key& key);
+  [[nodiscard]] std::size_t get_stream_budget() const { return service_.get_memory_limit() / 16; }
+  void evict_idle_sessions();
+  void reduce_streams();
   // Returns whether a record belonged to a session.
   bool follow_capture();
   void handle_record(const CapturedRecord& record);
@@ -72,9 +88,12 @@ class PacketScreener {
   std::unordered_map<std::uint64_t, Key> keys_by_session_id_;
   std::set<std::uint64_t> bypass_requests_;  // The IDs of sessions that may still hold input.
   std::size_t stream_bytes_ = 0;
+  std::uint64_t capture_loss_count_ =
+      0;  // How often records were overwritten before their reading.
   Duration poll_interval_{};
   EventLoop::Timer poll_timer_;
   EventLoop::Timer bypass_timer_;
+  EventLoop::Timer reduction_timer_;
 };
 
 }  // namespace tocsin

@@ -17,6 +17,7 @@ namespace {
 constexpr std::size_t kMaxPacketsPerEvent = 256;
 constexpr std::size_t kMaxPacketsAtClosure = 1 << 16;  // More than a queue holds.
 constexpr std::size_t kClientShareDivisor = 64;
+constexpr std::size_t kReserveDivisor = 6;
 // The kernel's buffer and the guard's records. It also keeps the count below the queue's length.
 constexpr std::size_t kPacketOverheadBytes = 2048;
 // The kernel saves a packet's tail just before it queues the packet.
@@ -366,20 +367,23 @@ void RelayClient::restore_datagram(PacketCopy copy) {
 }
 
 bool RelayClient::reserve_capacity(const PacketHeader& header) {
-  if (queued_bytes_ >= kMaxQueuedBytes &&
-      (queued_bytes_ >= kMaxQueuedBytes + kReservedBytes || handlers_.must_hold(header)))
+  const std::size_t limit_bytes = get_queue_limit();
+  if (queued_bytes_ >= limit_bytes &&
+      (queued_bytes_ >= limit_bytes + limit_bytes / kReserveDivisor || handlers_.must_hold(header)))
     return false;
   std::size_t& client_bytes = client_bytes_[get_share_key(header)];
-  if (queued_bytes_ >= kMaxQueuedBytes / 2 && client_bytes >= kMaxQueuedBytes / kClientShareDivisor)
+  if (queued_bytes_ >= limit_bytes / 2 && client_bytes >= limit_bytes / kClientShareDivisor)
     return false;
   client_bytes += get_cost(header);
   queued_bytes_ += get_cost(header);
+  service_.resources.memory_budget.schedule_review();
   return true;
 }
 
 void RelayClient::release_capacity(const PacketHeader& header) {
   const auto entry = client_bytes_.find(get_share_key(header));
   queued_bytes_ -= get_cost(header);
+  service_.resources.memory_budget.schedule_review();
   if ((entry->second -= get_cost(header)) == 0) client_bytes_.erase(entry);
 }
 

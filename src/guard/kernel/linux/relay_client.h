@@ -24,13 +24,12 @@ namespace tocsin {
 // deleted. TCP sends its packets again. Of a datagram that is to pass, this object keeps a copy
 // until the kernel has taken the verdict, and otherwise has the loader inject it.
 //
-// Bounds: waiting packets and those copies use at most kMaxQueuedBytes. Beyond half of that, one
-// client address gets a 64th for each port. The excess is dropped. Held input leaves kReservedBytes
-// more for the input that may pass.
+// Bounds: waiting packets and those copies use at most kMaxQueuedBytes, and half of the service's
+// memory limit. Beyond half of that, one client address gets a 64th for each port. The excess is
+// dropped. Held input leaves a sixth more for the input that may pass.
 class RelayClient {
  public:
   static constexpr std::size_t kMaxQueuedBytes = std::size_t{48} << 20;
-  static constexpr std::size_t kReservedBytes = std::size_t{8} << 20;
 
   struct Handlers {
     std::function<void(const CaptureRings&)> on_memory;  // For each channel, before the others.
@@ -78,10 +77,15 @@ class RelayClient {
   [[nodiscard]] bool has_channel() const { return channel_.get_socket().is_valid(); }
   // How much more can wait before any client's packets are dropped.
   [[nodiscard]] std::size_t get_spare_bytes() const {
-    return kMaxQueuedBytes / 2 - std::min(queued_bytes_, kMaxQueuedBytes / 2);
+    return get_queue_limit() / 2 - std::min(queued_bytes_, get_queue_limit() / 2);
+  }
+  [[nodiscard]] std::size_t get_queued_bytes() const { return queued_bytes_; }
+  [[nodiscard]] std::size_t get_queue_limit() const {
+    return std::min(kMaxQueuedBytes, service_.get_memory_limit() / 2);
   }
   void record_lost_datagram(LossCause cause);
   [[nodiscard]] const LossWarnings& get_loss_warnings() const { return loss_warnings_; }
+  [[nodiscard]] LossWarnings& get_loss_warnings() { return loss_warnings_; }
   // Empty while verdicts reach the kernel.
   [[nodiscard]] std::string get_error() const;
   // Lets get_error notice a loader that has stopped while no packet waits. Rate-limited.

@@ -70,6 +70,10 @@ class ScreenedStream {
   [[nodiscard]] bool has_unapproved_passed_input() const {
     return !passed_ranges_.empty() && passed_ranges_.rbegin()->second > approved_end_;
   }
+  // The end of the approved input, if the socket is not known to have all of that.
+  [[nodiscard]] std::optional<std::int64_t> find_unacknowledged_end() const {
+    return acknowledged_end_ < approved_end_ ? std::optional(approved_end_) : std::nullopt;
+  }
   [[nodiscard]] std::size_t count_used_bytes() const { return bytes_.count_used_bytes(); }
 
  private:
