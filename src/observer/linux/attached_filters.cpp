@@ -154,10 +154,10 @@ void AttachedFilters::handle_event(const ProcessEvent& event) {
 
 std::set<int> AttachedFilters::list_waiting_processes() const {
   const std::set<int> traced_ids = tracer_.list_traced_processes();
-  std::set<int> process_ids = holds_.list_marked_processes();
-  std::erase_if(process_ids, [&](int process_id) { return traced_ids.contains(process_id); });
-  process_ids.merge(holds_.list_held_processes());
-  return process_ids;
+  ModuleHolds::ProcessIds ids = holds_.list_processes();
+  std::erase_if(ids.marked, [&](int process_id) { return traced_ids.contains(process_id); });
+  ids.held.merge(ids.marked);
+  return ids.held;
 }
 
 void AttachedFilters::update_held_processes(std::set<int> process_ids) {

@@ -6,8 +6,10 @@
 #include <sys/file.h>
 #include <unistd.h>
 
+#include <array>
 #include <csignal>
 #include <memory>
+#include <span>
 #include <thread>
 
 #include "platform/linux/process/process_control.h"
@@ -23,6 +25,7 @@ constexpr const char* kLinkName = "module_hold_link";
 constexpr const char* kModuleMapName = "held_modules";
 constexpr const char* kProcessMapName = "held_processes";
 constexpr int kMaxAttachCount = 1000;
+constexpr std::size_t kBatchEntryCount = 256;
 
 // Serialises the changes of the pins.
 Result<FileDescriptor> lock_directory(const Path& directory, int operation = LOCK_EX) {
@@ -87,16 +90,18 @@ void ModuleHolds::remove_service(const Path& pin_directory, std::uint32_t servic
   const Result<ModuleHolds> holds = open(pin_directory, service_id);
   if (!holds) return;
   std::ignore = holds->set_modules({});
-  for (const int process_id : holds->list_held_processes()) {
+  const ProcessIds ids = holds->list_processes();
+  for (const int process_id : ids.held) {
     const bool is_same_process = holds->read_start_time(process_id) == read_start_ticks(process_id);
     if (holds->take_hold(process_id) && is_same_process) signal_process(process_id, SIGCONT);
   }
-  for (const int process_id : holds->list_marked_processes()) holds->unmark_process(process_id);
+  for (const int process_id : ids.marked) holds->unmark_process(process_id);
 }
 
 bool ModuleHolds::has_processes(const Path& pin_directory, std::uint32_t service_id) {
   const Result<ModuleHolds> holds = open(pin_directory, service_id);
-  return holds && !(holds->list_held_processes().empty() && holds->list_marked_processes().empty());
+  const ProcessIds ids = holds ? holds->list_processes() : ProcessIds();
+  return !ids.held.empty() || !ids.marked.empty();
 }
 
 Result<ModuleHolds> ModuleHolds::open(const Path& pin_directory, std::uint32_t service_id) {
@@ -136,21 +141,25 @@ Result<> ModuleHolds::set_modules(const std::vector<HeldModule>& modules) const 
   return is_attached(pin_directory_) ? Result<>() : attach_program(pin_directory_);
 }
 
-std::set<int> ModuleHolds::list_processes(std::uint32_t flag) const {
-  std::set<int> process_ids;
-  HeldProcess key{};
-  for (const HeldProcess* previous = nullptr;
-       bpf_map_get_next_key(held_processes_.get(), previous, &key) == 0; previous = &key) {
-    if (key.service_id == service_id_ && (key.process_id & kTracedProcessFlag) == flag)
-      process_ids.insert(static_cast<int>(key.process_id & ~flag));
+// The map has the entries of all services, so a system call for each would grow with their number.
+ModuleHolds::ProcessIds ModuleHolds::list_processes() const {
+  ProcessIds ids;
+  std::array<HeldProcess, kBatchEntryCount> keys;
+  std::array<std::uint64_t, kBatchEntryCount> values;
+  std::uint32_t bucket_index = 0;
+  for (int result = 0; result == 0;) {
+    std::uint32_t count = keys.size();
+    result = bpf_map_lookup_batch(held_processes_.get(), &bucket_index, &bucket_index, keys.data(),
+                                  values.data(), &count, nullptr);
+    // linux/bpf.h: the last batch is returned with ENOENT.
+    if (result != 0 && result != -ENOENT) break;
+    for (const HeldProcess& key : std::span(keys).first(count)) {
+      if (key.service_id != service_id_) continue;
+      ((key.process_id & kTracedProcessFlag) != 0 ? ids.marked : ids.held)
+          .insert(static_cast<int>(key.process_id & ~kTracedProcessFlag));
+    }
   }
-  return process_ids;
-}
-
-std::set<int> ModuleHolds::list_held_processes() const { return list_processes(0); }
-
-std::set<int> ModuleHolds::list_marked_processes() const {
-  return list_processes(kTracedProcessFlag);
+  return ids;
 }
 
 std::optional<std::uint64_t> ModuleHolds::read_start_time(int process_id) const {

@@ -31,6 +31,11 @@ struct HeldModule {
 // service has a list. Needs root. Not thread-safe; any number of processes may use one directory.
 class ModuleHolds {
  public:
+  struct ProcessIds {
+    std::set<int> held;
+    std::set<int> marked;
+  };
+
   // Loads and pins the program, after the maps of ProcessHooks. It replaces an attached one.
   [[nodiscard]] static Result<> load(const Path& pin_directory);
   static void unload(const Path& pin_directory);
@@ -45,7 +50,7 @@ class ModuleHolds {
   // Replaces the list, which has at most kMaxHeldModuleCount entries. Holds remain.
   [[nodiscard]] Result<> set_modules(const std::vector<HeldModule>& modules) const;
   // The result can include processes that have ended.
-  [[nodiscard]] std::set<int> list_held_processes() const;
+  [[nodiscard]] ProcessIds list_processes() const;
   [[nodiscard]] bool has_hold(int process_id) const;
   // Ends a hold, but does not continue the process. Returns false if there was none.
   bool take_hold(int process_id) const;
@@ -53,10 +58,8 @@ class ModuleHolds {
   // Returns false if the process was marked already.
   bool mark_process(int process_id) const;
   void unmark_process(int process_id) const;
-  [[nodiscard]] std::set<int> list_marked_processes() const;
 
  private:
-  [[nodiscard]] std::set<int> list_processes(std::uint32_t flag) const;
   [[nodiscard]] std::optional<std::uint64_t> read_start_time(int process_id) const;
 
   Path pin_directory_;
