@@ -31,6 +31,7 @@ class Node::Components {
         checks(context,
                {.on_covered = [this](const Record& record) { router.relay_covered_record(record); },
                 .on_unchecked_forward = std::bind_front(&Components::forward_unchecked_alert, this),
+                .on_unchecked_failure = [this] { sender.request_omitted_proofs(); },
                 .on_progress = [this] { handle_check_progress(); }}) {}
 
   // Runs `handle_event`, then the components that are due, and sets the timer.
@@ -233,12 +234,16 @@ class Node::Components {
     }
     if (auto* batch = std::get_if<RecordBatch>(&message)) {
       if (context.is_catching_up) handle_check_progress();
-      return receiver.handle_record_batch(peer, std::move(*batch));
+      const LogKind log = batch->log;
+      TOCSIN_RETURN_IF_ERROR(receiver.handle_record_batch(peer, std::move(*batch)));
+      if (log == LogKind::Verified) sender.handle_verified_batch(peer);
+      return {};
     }
     if (const auto* request = std::get_if<FetchRequest>(&message)) {
       return sender.handle_fetch_request(peer, *request);
     }
     if (auto* unchecked = std::get_if<UncheckedAlert>(&message)) {
+      sender.handle_unchecked_alert(peer, unchecked->record.alert_id);
       if (!context.settings.is_flooding_enabled || peer.interest < Interest::Repair) return {};
       return router.route_unchecked_alert(peer.index, std::move(unchecked->record));
     }

@@ -70,6 +70,33 @@ TEST_P(Acceleration, fast_checks_pass_nothing_on_unchecked) {
   EXPECT_EQ(message_counts[0], message_counts[1]);
 }
 
+TEST_P(Acceleration, proof_is_not_pushed_to_peers_that_are_checking_the_alert) {
+  constexpr std::size_t kHostCount = 100;
+  settings_.costs.check_padding = 100ms;
+  start_fleet(make_sites({kHostCount}));
+  get_host(0).send_trigger({});
+  // By then every host has passed the alert on unchecked, and only the origin has a proof.
+  ASSERT_TRUE(wait_until_all(
+      [](const SimulatedHost& host) {
+        return host.get_index() == 0 || host.get_status().counters.check_count > 0;
+      },
+      300ms));
+  fleet_->run_for(20ms);
+  const std::uint64_t initial_count = fleet_->sum_counter(&Counters::sent_message_count);
+  ASSERT_TRUE(wait_until_protected({}, 150ms));
+  EXPECT_LT(fleet_->sum_counter(&Counters::sent_message_count) - initial_count, 4 * kHostCount);
+}
+
+TEST_P(Acceleration, inconclusive_check_of_an_unchecked_alert_is_retried_without_a_repair) {
+  settings_.costs.check_padding = 20ms;
+  start_fleet(make_sites({100}));
+  // Their checks end after those of their neighbours.
+  for (HostIndex host = 10; host < 100; host += 10)
+    get_host(host).slow_down_checks(30ms, /*first_attempt_index=*/1);
+  get_host(0).send_trigger({});
+  EXPECT_TRUE(wait_until_protected({}, 300ms));
+}
+
 TEST_P(Acceleration, unchecked_forgeries_cost_few_checks_and_blame_nobody) {
   settings_.costs.check_padding = 50ms;
   start_fleet(make_sites({30, 30}));

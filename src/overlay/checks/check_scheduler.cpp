@@ -139,6 +139,9 @@ std::optional<Record> CheckScheduler::finish_check(CheckId check_id, Verdict ver
   QueuedAlert& entry = *check.entry;
   entry.is_running = false;
   schedule_run();
+  if (check.is_speculative && verdict != Verdict::Verified &&
+      (check.is_obsolete || verdict == Verdict::Inconclusive))
+    handlers_.on_unchecked_failure();
   // The host ends a check without a proof when it discards its replicas, so a proof is current.
   if (check.is_obsolete &&
       (verdict != Verdict::Verified || context_.find_service(entry.alert.service) == nullptr)) {

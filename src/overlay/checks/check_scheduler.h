@@ -42,6 +42,8 @@ class CheckScheduler : public Component {
     std::function<void(const Record&)> on_covered;
     // The alert should be passed on before its verdict, except to `sender`, which may be this host.
     std::function<void(const Record&, HostIndex sender)> on_unchecked_forward;
+    // The check of an alert that was passed on has ended without a result.
+    std::function<void()> on_unchecked_failure;
     // Alerts left the queue.
     std::function<void()> on_progress;
   };

@@ -129,8 +129,8 @@ void LogReceiver::fetch_offers(Peer& peer, LogKind log) {
     const std::string& service = offer.record.claim.service;
     if (log == LogKind::Verified && checks_.has_direct_alerts(offer.record.origin_id, service))
       continue;
-    // The first check after a restart waits for its worker, and then makes other copies needless.
-    if (offer.request_time <= get_time() && !context_.is_service_open(service) &&
+    // A first check usually makes other copies needless.
+    if (offer.request_time <= get_time() &&
         checks_.is_first_attempt_running(offer.record.alert_id)) {
       offer.request_time = get_time() + kDuplicateFetchDelay;
     }

@@ -17,6 +17,7 @@ constexpr Duration kRepairJitter = 1200ms;
 constexpr Duration kFullLinkRetryDelay = 50ms;
 constexpr std::size_t kMaxRequestedSequenceCount = 2 * kMaxBatchRecordCount;
 constexpr std::size_t kMaxInitialOfferCount = 4;
+constexpr std::size_t kMaxPeerCheckCount = 64;
 constexpr std::array kLogKinds{LogKind::Verified, LogKind::Relayed};
 
 // A peer that has proved the claim of a verified record needs another variant only to relay it.
@@ -64,6 +65,12 @@ void LogSender::push_newest_record(LogKind log, const Bytes& encoded_alert,
     SyncState& sync = peer->link.sync[log];
     const bool has_alert = sync.received_alert_key == alert_key;
     if (log == LogKind::Verified && has_equivalent_record(*peer, record, claim_key)) continue;
+    if (const auto check = peer_checks_.find(context_.get_host_id(peer->index));
+        log == LogKind::Verified && check != peer_checks_.end() &&
+        check->second.alert_id == record.alert_id && record.signature.empty()) {
+      check->second.omitted_claim_key = claim_key;
+      continue;
+    }
     const bool is_compressed = compressed_alert && peer->link.is_extended;
     const Bytes& transferred_alert = is_compressed ? *compressed_alert : encoded_alert;
     if (has_alert || !can_decode_alert(*peer, encoded_alert) ||
@@ -81,7 +88,12 @@ void LogSender::push_newest_record(LogKind log, const Bytes& encoded_alert,
     }
   }
   if (log == LogKind::Verified) {
-    repair_link_time_ = std::min(repair_link_time_, get_time() + kRepairLinkDelay);
+    // Peers that got the alert unchecked need about as long for their checks as this host did.
+    const Duration check_duration =
+        record.alert_id == unchecked_alert_id_ ? get_time() - unchecked_push_time_ : Duration();
+    repair_link_time_ =
+        std::min(repair_link_time_,
+                 get_time() + std::clamp(check_duration, kRepairLinkDelay, kMinRepairDelay));
     schedule_run(repair_link_time_);
   }
   schedule_repair();
@@ -90,12 +102,41 @@ void LogSender::push_newest_record(LogKind log, const Bytes& encoded_alert,
 void LogSender::push_unchecked_alert(const Record& record, HostIndex sender) {
   const std::uint64_t build_key = compute_build_key(record.claim.service, record.claim.build_id);
   const Bytes message = encode_message(UncheckedAlert{record});
+  unchecked_alert_id_ = record.alert_id;
+  unchecked_push_time_ = get_time();
   for (const auto& peer : context_.peers) {
     if (peer->is_flooding() && peer->index != sender && peer->runs_build(build_key) &&
         peer->link.sync.verified.received_alert_key != std::hash<AlertId>{}(record.alert_id) &&
         context_.network.get_queued_bytes(peer->index) < kSendWatermarkBytes) {
       context_.send_encoded_message(*peer, message);
     }
+  }
+}
+
+void LogSender::request_omitted_proofs() {
+  const Bytes message = encode_message(
+      RecordBatch{.log = LogKind::Verified, .head = context_.logs.verified.get_head()});
+  for (const auto& peer : context_.peers) {
+    if (peer->is_flooding()) context_.send_encoded_message(*peer, message);
+  }
+}
+
+void LogSender::handle_unchecked_alert(const Peer& peer, const AlertId& alert_id) {
+  if (peer_checks_.size() == kMaxPeerCheckCount) {
+    std::erase_if(peer_checks_, [this](const auto& entry) {
+      const auto index = context_.membership->find_host(entry.first);
+      return !index || context_.peers.find_peer(*index) == nullptr;
+    });
+    if (peer_checks_.size() == kMaxPeerCheckCount) return;
+  }
+  peer_checks_.try_emplace(context_.get_host_id(peer.index)).first->second.alert_id = alert_id;
+}
+
+void LogSender::handle_verified_batch(Peer& peer) {
+  const auto check = peer_checks_.extract(context_.get_host_id(peer.index));
+  if (check && check.mapped().omitted_claim_key &&
+      check.mapped().omitted_claim_key != peer.link.sync.verified.received_claim_key) {
+    send_offers(peer, LogKind::Verified);
   }
 }
 
@@ -113,6 +154,7 @@ void LogSender::include_other_builds(const ServiceKeys& service) {
 }
 
 void LogSender::handle_link_ready(Peer& peer) {
+  peer_checks_.erase(context_.get_host_id(peer.index));
   // Offering a short log saves catch-up one round trip. The first pong carries both heads.
   if (context_.logs.verified.get_head() <= kMaxInitialOfferCount)
     send_offers(peer, LogKind::Verified);

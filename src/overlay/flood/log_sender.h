@@ -1,5 +1,7 @@
 #pragma once
 
+#include <unordered_map>
+
 #include "overlay/context.h"
 
 namespace tocsin::overlay {
@@ -8,6 +10,9 @@ namespace tocsin::overlay {
 // over repair links 20 ms later, and offers every peer the rest about a second later. It answers
 // sync and fetch requests. A request is delayed by the peer's budgets and by a full link, and is
 // never dropped.
+//
+// A peer that has passed an alert on unchecked is checking it, so the proof is not pushed to it. If
+// its check has no result, it sends a batch of its verified log, and is offered the proof at once.
 class LogSender : public Component {
  public:
   using Component::Component;
@@ -16,6 +21,11 @@ class LogSender : public Component {
   void push_newest_record(LogKind log, const Bytes& encoded_alert, bool is_in_origin_site = false);
   // Sends flood peers that run the claimed build, except `sender`, an alert without a verdict.
   void push_unchecked_alert(const Record& record, HostIndex sender);
+  // Asks flood peers for the proofs that they omit because of push_unchecked_alert.
+  void request_omitted_proofs();
+  void handle_unchecked_alert(const Peer& peer, const AlertId& alert_id);
+  // Must follow LogReceiver::handle_record_batch.
+  void handle_verified_batch(Peer& peer);
   // Offers flood peers every record that they have not been told of.
   void announce_records(LogKind log);
   // Makes the next repair include the peers that run another build of `service`, which the peers
@@ -41,6 +51,16 @@ class LogSender : public Component {
   [[nodiscard]] RecordBatch load_requested_records(const Peer& peer, LogKind log,
                                                    std::vector<std::uint64_t>& sequences);
 
+  // The newest alert that each peer has passed on unchecked.
+  struct PeerCheck {
+    AlertId alert_id;
+    std::optional<std::uint64_t> omitted_claim_key;  // Of this host's proof of that alert.
+  };
+
+  std::unordered_map<HostId, PeerCheck> peer_checks_;
+  // This host's newest alert of that kind, and when it was passed on.
+  AlertId unchecked_alert_id_;
+  TimePoint unchecked_push_time_;
   TimePoint repair_time_ = kNever;
   TimePoint repair_link_time_ = kNever;
   // Of the newest verified alert of this site that was too large to push.
