@@ -186,12 +186,14 @@ std::vector<CandidateViolation> guess_exec_candidates(const std::vector<Observed
                                                       const Bytes& input,
                                                       const CallPolicy& policy) {
   std::vector<CandidateViolation> candidates;
-  std::set<std::pair<std::string, std::string>> searched_names;
+  // A client may name the program that the service itself runs earlier in the same script.
+  std::set<std::tuple<std::string, std::string, bool>> searched_names;
   for (const ObservedExec& call : calls) {
     const std::vector<SourceText> names = find_program_names(call.path, call.arguments);
     for (const SourceText& name : names) {
       if (searched_names.size() == kMaxSearchedNameCount) return candidates;
-      if (!searched_names.emplace(call.code_location, name.text).second) continue;
+      const bool is_repeated = &*std::ranges::find(names, name.text, &SourceText::text) != &name;
+      if (!searched_names.emplace(call.code_location, name.text, is_repeated).second) continue;
       const bool is_interpreter = names.size() > 1 && &name == &names.front();
       if (const auto range = guess_client_range(call, name, is_interpreter, input, policy)) {
         candidates.push_back(make_exec_candidate(

@@ -49,6 +49,8 @@ struct ProofRequest {
   // The caller knows whether clients can reach each known bug, so their proofs need no such test.
   bool trusts_known_bugs = false;
   bool follows_any_timer = false;  // See prove_behind_timers.
+  // No filter is derived from the proof, so it need not be that of the first chosen program.
+  bool needs_only_verdict = false;
 };
 
 // Proves that the observed input commits a violation. A trace only proposes what to challenge or

@@ -212,7 +212,8 @@ Result<JobRunner::Report> JobRunner::run_classification(const worker_protocol::J
     const bool follows_crash = job.classification().follows_crash();
     const ProofRequest request{.tracing = get_tracing_policy(job),
                                .trusts_known_bugs = job.classification().trusts_known_bugs(),
-                               .follows_any_timer = follows_crash};
+                               .follows_any_timer = follows_crash,
+                               .needs_only_verdict = job.classification().trusts_known_bugs()};
     TOCSIN_ASSIGN_OR_RETURN(
         verification, classify_script(replayer_, script, request, known_bugs_, follows_crash));
     const ReplayOutcome& outcome = verification.observation.outcome;
