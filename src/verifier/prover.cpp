@@ -268,8 +268,10 @@ class Prover {
 Result<std::optional<Proof>> prove_violation(Replayer& replayer, Observation& observation,
                                              const ProofRequest& request,
                                              const KnownBugs& known_bugs) {
-  if (request.needs_only_verdict)
-    std::ranges::stable_partition(observation.candidates, &CandidateViolation::is_injected);
+  if (request.needs_only_verdict) {
+    std::stable_partition(observation.candidates.begin(), observation.candidates.end(),
+                          std::mem_fn(&CandidateViolation::is_injected));
+  }
   TOCSIN_ASSIGN_OR_RETURN(proof, Prover(replayer, observation, request, known_bugs).find_proof());
   if (!proof || (request.trusts_known_bugs && known_bugs.contains(proof->bug))) return proof;
   return test_substitutes(replayer, observation, std::move(*proof), request.is_confirmed_live);

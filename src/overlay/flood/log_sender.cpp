@@ -64,13 +64,7 @@ void LogSender::push_newest_record(LogKind log, const Bytes& encoded_alert,
     if (!peer->is_flooding()) continue;
     SyncState& sync = peer->link.sync[log];
     const bool has_alert = sync.received_alert_key == alert_key;
-    if (log == LogKind::Verified && has_equivalent_record(*peer, record, claim_key)) continue;
-    if (const auto check = peer_checks_.find(context_.get_host_id(peer->index));
-        log == LogKind::Verified && check != peer_checks_.end() &&
-        check->second.alert_id == record.alert_id && record.signature.empty()) {
-      check->second.omitted_claim_key = claim_key;
-      continue;
-    }
+    if (log == LogKind::Verified && try_omit_proof(*peer, record, claim_key)) continue;
     const bool is_compressed = compressed_alert && peer->link.is_extended;
     const Bytes& transferred_alert = is_compressed ? *compressed_alert : encoded_alert;
     if (has_alert || !can_decode_alert(*peer, encoded_alert) ||
@@ -87,16 +81,29 @@ void LogSender::push_newest_record(LogKind log, const Bytes& encoded_alert,
       context_.send_encoded_message(*peer, message);
     }
   }
-  if (log == LogKind::Verified) {
-    // Peers that got the alert unchecked need about as long for their checks as this host did.
-    const Duration check_duration =
-        record.alert_id == unchecked_alert_id_ ? get_time() - unchecked_push_time_ : Duration();
-    repair_link_time_ =
-        std::min(repair_link_time_,
-                 get_time() + std::clamp(check_duration, kRepairLinkDelay, kMinRepairDelay));
-    schedule_run(repair_link_time_);
-  }
+  if (log == LogKind::Verified) schedule_repair_link_offers(record.alert_id);
   schedule_repair();
+}
+
+bool LogSender::try_omit_proof(const Peer& peer, const Record& record, std::uint64_t claim_key) {
+  if (has_equivalent_record(peer, record, claim_key)) return true;
+  const auto check = peer_checks_.find(context_.get_host_id(peer.index));
+  // The peer may have to relay a signed record.
+  if (check == peer_checks_.end() || check->second.alert_id != record.alert_id ||
+      !record.signature.empty())
+    return false;
+  check->second.omitted_claim_key = claim_key;
+  return true;
+}
+
+void LogSender::schedule_repair_link_offers(const AlertId& alert_id) {
+  // Peers that got the alert unchecked need about as long for their checks as this host did.
+  const Duration check_duration =
+      alert_id == unchecked_alert_id_ ? get_time() - unchecked_push_time_ : Duration();
+  repair_link_time_ =
+      std::min(repair_link_time_,
+               get_time() + std::clamp(check_duration, kRepairLinkDelay, kMinRepairDelay));
+  schedule_run(repair_link_time_);
 }
 
 void LogSender::push_unchecked_alert(const Record& record, HostIndex sender) {

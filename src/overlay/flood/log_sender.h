@@ -43,6 +43,9 @@ class LogSender : public Component {
 
  private:
   void run() override;
+  [[nodiscard]] bool try_omit_proof(const Peer& peer, const Record& record,
+                                    std::uint64_t claim_key);
+  void schedule_repair_link_offers(const AlertId& alert_id);
   void schedule_repair();
   void send_repair_offers();
   void offer_proofs_over_repair_links();
@@ -58,7 +61,7 @@ class LogSender : public Component {
   };
 
   std::unordered_map<HostId, PeerCheck> peer_checks_;
-  // This host's newest alert of that kind, and when it was passed on.
+  // The newest alert that this host has passed on unchecked.
   AlertId unchecked_alert_id_;
   TimePoint unchecked_push_time_;
   TimePoint repair_time_ = kNever;
