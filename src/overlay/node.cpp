@@ -31,7 +31,7 @@ class Node::Components {
         checks(context,
                {.on_covered = [this](const Record& record) { router.relay_covered_record(record); },
                 .on_unchecked_forward = std::bind_front(&Components::forward_unchecked_alert, this),
-                .on_unchecked_failure = [this] { sender.request_omitted_proofs(); },
+                .on_unchecked_failure = [this] { sender.request_proofs(); },
                 .on_progress = [this] { handle_check_progress(); }}) {}
 
   // Runs `handle_event`, then the components that are due, and sets the timer.
@@ -223,6 +223,18 @@ class Node::Components {
   fleet_query::FleetQuery query{context};
 
  private:
+  Result<> handle_unchecked_alert(Peer& peer, Record record) {
+    if (!context.settings.is_flooding_enabled) return {};
+    const Record offer{.alert_id = record.alert_id, .claim = record.claim};
+    sender.record_peer_check(peer, offer);
+    if (peer.interest >= Interest::Repair)
+      TOCSIN_RETURN_IF_ERROR(router.route_unchecked_alert(peer.index, std::move(record)));
+    checks.run_if_due();
+    if (checks.needs_alert(offer) && !checks.is_speculating(offer.alert_id))
+      sender.request_proof(peer);
+    return {};
+  }
+
   Result<> dispatch_message(Peer& peer, ByteView encoding) {
     TOCSIN_ASSIGN_OR_RETURN(message, decode_message(encoding));
     if (!peer.is_ready() && !std::holds_alternative<Hello>(message)) {
@@ -243,9 +255,7 @@ class Node::Components {
       return sender.handle_fetch_request(peer, *request);
     }
     if (auto* unchecked = std::get_if<UncheckedAlert>(&message)) {
-      sender.handle_unchecked_alert(peer, unchecked->record.alert_id);
-      if (!context.settings.is_flooding_enabled || peer.interest < Interest::Repair) return {};
-      return router.route_unchecked_alert(peer.index, std::move(unchecked->record));
+      return handle_unchecked_alert(peer, std::move(unchecked->record));
     }
     if (const auto* test_alert = std::get_if<TestAlert>(&message)) {
       tests.handle_alert(peer.index, *test_alert);

@@ -74,27 +74,34 @@ TEST_P(Acceleration, proof_is_not_pushed_to_peers_that_are_checking_the_alert) {
   constexpr std::size_t kHostCount = 100;
   settings_.costs.check_padding = 100ms;
   start_fleet(make_sites({kHostCount}));
-  get_host(0).send_trigger({});
-  // By then every host has passed the alert on unchecked, and only the origin has a proof.
-  ASSERT_TRUE(wait_until_all(
-      [](const SimulatedHost& host) {
-        return host.get_index() == 0 || host.get_status().counters.check_count > 0;
-      },
-      300ms));
-  fleet_->run_for(20ms);
+  fleet_->run_for(5s);
   const std::uint64_t initial_count = fleet_->sum_counter(&Counters::sent_message_count);
-  ASSERT_TRUE(wait_until_protected({}, 150ms));
-  EXPECT_LT(fleet_->sum_counter(&Counters::sent_message_count) - initial_count, 4 * kHostCount);
+  get_host(0).send_trigger({});
+  ASSERT_TRUE(wait_until_protected({}, 200ms));
+  // Each host is the source of half of its 16 links.
+  EXPECT_LT(fleet_->sum_counter(&Counters::sent_message_count) - initial_count, 10 * kHostCount);
 }
 
 TEST_P(Acceleration, inconclusive_check_of_an_unchecked_alert_is_retried_without_a_repair) {
-  settings_.costs.check_padding = 20ms;
+  settings_.costs.check_padding = 200ms;
   start_fleet(make_sites({100}));
   // Their checks end after those of their neighbours.
   for (HostIndex host = 10; host < 100; host += 10)
     get_host(host).slow_down_checks(30ms, /*first_attempt_index=*/1);
   get_host(0).send_trigger({});
-  EXPECT_TRUE(wait_until_protected({}, 300ms));
+  EXPECT_TRUE(wait_until_protected({}, 560ms));
+}
+
+TEST_P(Acceleration, host_that_ignores_unchecked_alerts_gets_a_proof_without_a_repair) {
+  settings_.costs.check_padding = 100ms;
+  start_fleet(make_sites({100}));
+  // An inconclusive check makes it ignore them for 1 s.
+  get_host(50).slow_down_checks({}, /*first_attempt_index=*/1);
+  get_host(0).send_trigger({});
+  ASSERT_TRUE(wait_until_protected({}, 500ms));
+  get_host(50).slow_down_checks({});
+  get_host(0).send_trigger({.bug_index = 1});
+  EXPECT_TRUE(wait_until_protected({.bug_index = 1}, 270ms));
 }
 
 TEST_P(Acceleration, unchecked_forgeries_cost_few_checks_and_blame_nobody) {

@@ -258,6 +258,12 @@ bool CheckScheduler::is_first_attempt_running(const AlertId& alert_id) const {
   });
 }
 
+bool CheckScheduler::is_speculating(const AlertId& alert_id) const {
+  return std::ranges::any_of(running_checks_, [&](const RunningCheck& check) {
+    return check.is_speculative && check.entry->record.alert_id == alert_id;
+  });
+}
+
 bool CheckScheduler::has_unenforced_proof(std::string_view service) const {
   return std::ranges::any_of(unenforced_proofs_,
                              [&](const auto& proof) { return proof.second.service == service; });

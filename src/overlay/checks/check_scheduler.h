@@ -103,6 +103,8 @@ class CheckScheduler : public Component {
   // True if a check is running or could start within a second.
   [[nodiscard]] bool has_runnable_alerts() const;
   [[nodiscard]] bool is_first_attempt_running(const AlertId& alert_id) const;
+  // Whether the alert is being checked, and has been passed on unchecked.
+  [[nodiscard]] bool is_speculating(const AlertId& alert_id) const;
   [[nodiscard]] bool has_unenforced_proof(std::string_view service) const;
   [[nodiscard]] bool has_seen_forgery() const { return forgery_count_.get_count(get_time()) > 0; }
   [[nodiscard]] bool has_wasted_checks(HostId origin_id) const {

@@ -18,6 +18,8 @@ constexpr Duration kFullLinkRetryDelay = 50ms;
 constexpr std::size_t kMaxRequestedSequenceCount = 2 * kMaxBatchRecordCount;
 constexpr std::size_t kMaxInitialOfferCount = 4;
 constexpr std::size_t kMaxPeerCheckCount = 64;
+// With this many links, one host in 16,000 is the source of all, and so waits for a proof.
+constexpr std::size_t kMinDirectedPeerCount = 14;
 constexpr std::array kLogKinds{LogKind::Verified, LogKind::Relayed};
 
 // A peer that has proved the claim of a verified record needs another variant only to relay it.
@@ -26,6 +28,11 @@ bool has_equivalent_record(const Peer& peer, const Record& record, std::uint64_t
   return sync.received_claim_key == claim_key &&
          (record.signature.empty() ||
           sync.received_alert_key == std::hash<AlertId>{}(record.alert_id));
+}
+
+// True at exactly one end of each link.
+bool is_link_source(HostId own_id, HostId peer_id, std::uint64_t alert_key) {
+  return (mix_bits(own_id ^ peer_id ^ alert_key) % 2 == 0) == (own_id < peer_id);
 }
 
 // A peer closes the link over an alert that it cannot decode, and mutes the sender.
@@ -88,9 +95,9 @@ void LogSender::push_newest_record(LogKind log, const Bytes& encoded_alert,
 bool LogSender::try_omit_proof(const Peer& peer, const Record& record, std::uint64_t claim_key) {
   if (has_equivalent_record(peer, record, claim_key)) return true;
   const auto check = peer_checks_.find(context_.get_host_id(peer.index));
-  // The peer may have to relay a signed record.
+  // The peer may have ignored a false claim of a known bug, and may have to relay a signed record.
   if (check == peer_checks_.end() || check->second.alert_id != record.alert_id ||
-      !record.signature.empty())
+      check->second.claim_key != claim_key || !record.signature.empty())
     return false;
   check->second.omitted_claim_key = claim_key;
   return true;
@@ -111,24 +118,34 @@ void LogSender::push_unchecked_alert(const Record& record, HostIndex sender) {
   const Bytes message = encode_message(UncheckedAlert{record});
   unchecked_alert_id_ = record.alert_id;
   unchecked_push_time_ = get_time();
-  for (const auto& peer : context_.peers) {
-    if (peer->is_flooding() && peer->index != sender && peer->runs_build(build_key) &&
-        peer->link.sync.verified.received_alert_key != std::hash<AlertId>{}(record.alert_id) &&
-        context_.network.get_queued_bytes(peer->index) < kSendWatermarkBytes) {
-      context_.send_encoded_message(*peer, message);
-    }
+  const std::uint64_t alert_key = std::hash<AlertId>{}(record.alert_id);
+  const std::vector<Peer*> peers = context_.peers.select_peers([&](const Peer& peer) {
+    return peer.is_flooding() && peer.link.is_extended && peer.runs_build(build_key);
+  });
+  for (Peer* peer : peers) {
+    if (peer->index == sender || peer->link.sync.verified.received_alert_key == alert_key ||
+        context_.network.get_queued_bytes(peer->index) >= kSendWatermarkBytes ||
+        (peers.size() >= kMinDirectedPeerCount &&
+         !is_link_source(context_.get_host_id(context_.self), context_.get_host_id(peer->index),
+                         alert_key)))
+      continue;
+    context_.send_encoded_message(*peer, message);
+    record_peer_check(*peer, record);
   }
 }
 
-void LogSender::request_omitted_proofs() {
-  const Bytes message = encode_message(
-      RecordBatch{.log = LogKind::Verified, .head = context_.logs.verified.get_head()});
+void LogSender::request_proof(Peer& peer) {
+  context_.send_message(
+      peer, RecordBatch{.log = LogKind::Verified, .head = context_.logs.verified.get_head()});
+}
+
+void LogSender::request_proofs() {
   for (const auto& peer : context_.peers) {
-    if (peer->is_flooding()) context_.send_encoded_message(*peer, message);
+    if (peer->is_flooding()) request_proof(*peer);
   }
 }
 
-void LogSender::handle_unchecked_alert(const Peer& peer, const AlertId& alert_id) {
+void LogSender::record_peer_check(const Peer& peer, const Record& record) {
   if (peer_checks_.size() == kMaxPeerCheckCount) {
     std::erase_if(peer_checks_, [this](const auto& entry) {
       const auto index = context_.membership->find_host(entry.first);
@@ -136,7 +153,9 @@ void LogSender::handle_unchecked_alert(const Peer& peer, const AlertId& alert_id
     });
     if (peer_checks_.size() == kMaxPeerCheckCount) return;
   }
-  peer_checks_.try_emplace(context_.get_host_id(peer.index)).first->second.alert_id = alert_id;
+  PeerCheck& check = peer_checks_[context_.get_host_id(peer.index)];
+  check.alert_id = record.alert_id;
+  check.claim_key = compute_claim_key(record.claim);
 }
 
 void LogSender::handle_verified_batch(Peer& peer) {

@@ -11,8 +11,9 @@ namespace tocsin::overlay {
 // sync and fetch requests. A request is delayed by the peer's budgets and by a full link, and is
 // never dropped.
 //
-// A peer that has passed an alert on unchecked is checking it, so the proof is not pushed to it. If
-// its check has no result, it sends a batch of its verified log, and is offered the proof at once.
+// Both ends of a link that has carried an alert unchecked are checking it, so neither pushes its
+// proof. An end that is not, or whose check has no result, requests the proof with a batch of its
+// verified log.
 class LogSender : public Component {
  public:
   using Component::Component;
@@ -20,10 +21,11 @@ class LogSender : public Component {
   // Floods the newest record of a log, with its alert where the link allows.
   void push_newest_record(LogKind log, const Bytes& encoded_alert, bool is_in_origin_site = false);
   // Sends flood peers that run the claimed build, except `sender`, an alert without a verdict.
+  // Among many such peers, each link carries it in only one direction.
   void push_unchecked_alert(const Record& record, HostIndex sender);
-  // Asks flood peers for the proofs that they omit because of push_unchecked_alert.
-  void request_omitted_proofs();
-  void handle_unchecked_alert(const Peer& peer, const AlertId& alert_id);
+  void request_proof(Peer& peer);
+  void request_proofs();  // From all flood peers.
+  void record_peer_check(const Peer& peer, const Record& record);
   // Must follow LogReceiver::handle_record_batch.
   void handle_verified_batch(Peer& peer);
   // Offers flood peers every record that they have not been told of.
@@ -54,9 +56,10 @@ class LogSender : public Component {
   [[nodiscard]] RecordBatch load_requested_records(const Peer& peer, LogKind log,
                                                    std::vector<std::uint64_t>& sequences);
 
-  // The newest alert that each peer has passed on unchecked.
+  // The newest alert that each link has carried unchecked.
   struct PeerCheck {
     AlertId alert_id;
+    std::uint64_t claim_key = 0;
     std::optional<std::uint64_t> omitted_claim_key;  // Of this host's proof of that alert.
   };
 
