@@ -32,6 +32,7 @@ constexpr std::size_t kMaxRateLimitedAlertCount = 2;
 constexpr std::size_t kMaxRelayedBacklogCount = 16;
 constexpr std::uint32_t kImmediateAttemptCount = 4;
 constexpr std::uint32_t kMaxFruitlessCheckCount = 64;
+constexpr std::uint32_t kMaxCorroboratedCheckCount = 8;
 // Honest origins' alerts are mostly variants of a few claims, of which relays carry few. Forgeries
 // arrive slowly, because witnesses ration their replies, and each would postpone the opening.
 constexpr std::size_t kMaxRefutedOriginCount = 8;
@@ -228,6 +229,7 @@ void CheckScheduler::handle_replica_change() {
 
 void CheckScheduler::handle_closure() {
   fruitless_check_count_ = 0;
+  is_corroborated_ = false;
   refuted_origin_ids_.clear();
   review_deferred_alerts();
 }
@@ -272,7 +274,8 @@ bool CheckScheduler::has_unenforced_proof(std::string_view service) const {
 bool CheckScheduler::suspects_byzantine_peers() const {
   return false_claim_count_.get_count(get_time()) > 0 ||
          hanging_alert_count_.get_count(get_time()) > 0 ||
-         fruitless_check_count_ >= kMaxFruitlessCheckCount ||
+         fruitless_check_count_ >=
+             (is_corroborated_ ? kMaxCorroboratedCheckCount : kMaxFruitlessCheckCount) ||
          refuted_origin_ids_.size() >= kMaxRefutedOriginCount;
 }
 
@@ -296,6 +299,12 @@ bool CheckScheduler::has_awaited_alert(std::string_view service, TimePoint max_a
   return std::ranges::any_of(queue_, [&](const QueuedAlert& entry) {
     if (!is_for_service(entry) || entry.arrival_time > max_arrival_time) return false;
     const Account& account = context_.get_account(entry.record.origin_id);
+    // A forger of other builds can send alerts faster than this host checks them.
+    if (is_corroborated_ && !context_.runs_claimed_build(entry.record.claim) &&
+        account.other_build_refutation_count.get_count(get_time()) >=
+            kMaxOwnBudgetRefutationCount &&
+        !attested_alert_keys_.get_value(compute_alert_key(entry.record.alert_id)))
+      return false;
     const CheckBudget budget = select_budget(entry, account);
     const bool has_allowance =
         budget == CheckBudget::PerPeer &&

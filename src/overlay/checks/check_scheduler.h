@@ -83,6 +83,9 @@ class CheckScheduler : public Component {
   void handle_replica_change();
   // Required when a service closes.
   void handle_closure();
+  // An honest witness with this host's builds has found no proof among the relayed alerts. Until
+  // the next closure, fewer fruitless checks make this host suspect liars.
+  void record_corroboration() { is_corroborated_ = true; }
   // Required when a sandbox failure ends.
   void review_deferred_alerts();
 
@@ -199,6 +202,7 @@ class CheckScheduler : public Component {
   RecentCount false_claim_count_;
   RecentCount hanging_alert_count_;
   std::uint32_t fruitless_check_count_ = 0;  // For closed services, since the closure.
+  bool is_corroborated_ = false;
   std::unordered_set<HostId>
       refuted_origin_ids_;  // Of those, each with a relayed claim of its own.
   TimePoint single_sender_start_time_ = kDistantPast;
