@@ -182,6 +182,7 @@ class Replay final : public InputSource {
     pollfd client = feeder_.get_poll_entry();
     const TimePoint wait_time = get_current_time();
     Duration interval = get_scan_interval(wait_time - last_activity_time_);
+    scan_interval_ = interval;
     if (options_.stall_limit)
       interval = std::min(interval, std::max(limit_check_interval_, interval / 4));
     sandbox_.get_context().wait_for_activity(
@@ -392,12 +393,16 @@ class Replay final : public InputSource {
     return outcome;
   }
 
+  // The kernel charges a stall of a virtual CPU to the task that was running on it. Work spans many
+  // samples and a stall of the machine lies within one, so a late sample counts only in part.
   void update_cpu_time() {
+    const Duration max_cpu_time = 2 * (kLimitCheckInterval + scan_interval_) *
+                                  std::max<std::ptrdiff_t>(std::ssize(tasks_.get_tasks()), 1);
     for (const int process_id : tasks_.get_process_ids()) {
       Duration& last_sample = cpu_time_by_process_[process_id];
       const Duration sample = std::max(last_sample, read_process_cpu_time(process_id));
       if (sample > last_sample) last_cpu_use_time_ = get_current_time();
-      used_cpu_time_ += sample - std::exchange(last_sample, sample);
+      used_cpu_time_ += std::min(sample - std::exchange(last_sample, sample), max_cpu_time);
     }
   }
 
@@ -491,6 +496,7 @@ class Replay final : public InputSource {
   StallMeter stall_meter_{options_.stall_limit.value_or(Duration::max())};
   const Duration limit_check_interval_ =
       std::min(kLimitCheckInterval, stall_meter_.get_sample_interval());
+  Duration scan_interval_{};
   TimePoint next_limit_check_time_ = start_time_ + limit_check_interval_;
   std::map<int, Duration> cpu_time_by_process_ = sample_cpu_times();
   Duration next_memory_check_cpu_time_ = kMemoryCheckCpuInterval;
