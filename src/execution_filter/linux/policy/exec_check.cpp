@@ -102,10 +102,11 @@ ExecCheck::Outcome ExecCheck::check_call(const TaskEvent& event) {
 ExecCheck::Outcome ExecCheck::check_effect(const TaskEvent& event, CallJudgement judgement) {
   if (is_starting_) judgement.risk = std::min(judgement.risk, CallRisk::Familiar);
   if (judgement.action == ExecAction::Pause) {
-    // No input arrives without the agent, so a review would find no session for a new call.
+    // A review would let a new call run unless a session names it.
     if (gate_.is_agent_away() && judgement.risk == CallRisk::High &&
         !find_effect_class(judgement.effect.type)
-             ->needs_explanation(judgement.effect, judgement.risk))
+             ->needs_explanation(judgement.effect, judgement.risk) &&
+        !(is_named_by_input && is_named_by_input(judgement.effect)))
       judgement.risk = CallRisk::Familiar;
     judgement.action = gate_.admit_call(event.task_id, to_call(judgement.effect), judgement.risk,
                                         get_current_time());

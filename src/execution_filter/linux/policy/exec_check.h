@@ -32,6 +32,8 @@ class ExecCheck {
   void expect_start() { is_starting_ = true; }
   // It is true until the first call.
   void set_agent_connected(bool is_connected);
+  // Optional. Whether a client that the gate does not hold may have chosen the effect.
+  std::function<bool(const Effect&)> is_named_by_input;
   // Call it for every event of the service's tasks.
   [[nodiscard]] Outcome handle_event(const TaskEvent& event);
   void apply_decision(const ExecDecision& decision);
