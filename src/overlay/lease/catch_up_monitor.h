@@ -29,6 +29,11 @@ class CatchUpMonitor {
                                                    ServiceMask services) {
     return wan_.catch_up_with(witness, alert_digest, services);
   }
+  // True if the digest's owner has checked its relayed alerts on this host's builds.
+  [[nodiscard]] bool is_checked_on_own_builds(const wan::AlertDigest& alert_digest) const {
+    return wan_.is_checked_on_own_builds(alert_digest);
+  }
+  void record_corroboration() { checks_.record_corroboration(); }
   [[nodiscard]] TimePoint get_repair_time() const { return wan_.reconciler.get_repair_time(); }
   void report_pending_timeout() { wan_.reconciler.report_pending_timeout(); }
   void set_fleet_closed(bool is_closed) { wan_.reconciler.set_fleet_closed(is_closed); }

@@ -317,6 +317,7 @@ void Lease::update_attestations() {
   }
   std::size_t attested_count = 0;
   std::size_t serving_count = 0;
+  std::size_t corroborating_count = 0;
   for (WitnessEntry& entry : state_.table.get_entries()) {
     Attestation& attestation = entry.attestation;
     // A witness that served before the contact may have been cut off together with this host.
@@ -325,6 +326,7 @@ void Lease::update_attestations() {
     if (!state_.table.is_attested(entry)) continue;
     ++attested_count;
     serving_count += attestation.is_serving ? 1 : 0;
+    corroborating_count += catch_up_.is_checked_on_own_builds(attestation.alert_digest) ? 1 : 0;
     wan::PendingServices& pending = attestation.pending;
     pending.intersect({closed_services, closed_services});
     if (pending.awaited == 0) continue;
@@ -332,6 +334,8 @@ void Lease::update_attestations() {
         catch_up_.catch_up_with(entry.host, attestation.alert_digest, pending.awaited));
     if (pending.awaited != 0) evaluation_time_ = get_time() + kCatchUpPollInterval;
   }
+  if (corroborating_count > state_.table.get_committees().front().max_hostile_count)
+    catch_up_.record_corroboration();
   // Hostile witnesses alone can neither cause nor prevent a majority.
   catch_up_.set_fleet_closed(state_.get_layout().has_carriers() &&
                              2 * serving_count < attested_count);

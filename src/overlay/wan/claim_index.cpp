@@ -18,11 +18,12 @@ std::uint64_t get_digit(const IndexEntry& entry, int index) {
   return (index < 8 ? entry.group >> (28 - 4 * index) : entry.claim_key >> (92 - 4 * index)) & 15;
 }
 
-IndexHash hash_claim_set(std::vector<IndexEntry> entries, Bytes encoding = {}) {
+IndexHash hash_claim_set(std::vector<IndexEntry> entries) {
   std::erase_if(entries, [](const IndexEntry& entry) {
     return entry.group >= kProofGroupBit && entry.group < kRelayedGroupBit;
   });
   std::ranges::sort(entries, {}, &IndexEntry::claim_key);
+  Bytes encoding;
   std::optional<std::uint64_t> previous_key;
   for (const IndexEntry& entry : entries) {
     if (std::exchange(previous_key, entry.claim_key) != entry.claim_key) {
@@ -32,10 +33,39 @@ IndexHash hash_claim_set(std::vector<IndexEntry> entries, Bytes encoding = {}) {
   return compute_index_hash(encoding);
 }
 
-// The prefix is no multiple of a key's length, so the result equals no hash of all claims.
 IndexHash hash_verified_claim_set(std::vector<IndexEntry> entries) {
   std::erase_if(entries, [](const IndexEntry& entry) { return entry.group >= kRelayedGroupBit; });
-  return hash_claim_set(std::move(entries), "verified\n");
+  return hash_claim_set(std::move(entries));
+}
+
+// The claim_set of a witness that relays alerts.
+struct SplitClaimSet {
+  static constexpr int kHashShift = 8;
+
+  [[nodiscard]] static SplitClaimSet decode_hash(const IndexHash& hash) {
+    return {hash.high >> kHashShift, hash.low >> kHashShift,
+            static_cast<std::uint16_t>(hash.high << 8 | (hash.low & 0xff))};
+  }
+  [[nodiscard]] IndexHash encode_hash() const {
+    return {all_hash << kHashShift | build_hash >> 8,
+            verified_hash << kHashShift | (build_hash & 0xff)};
+  }
+
+  std::uint64_t all_hash = 0;
+  std::uint64_t verified_hash = 0;
+  std::uint16_t build_hash = 0;
+};
+
+std::uint64_t compute_verified_hash(const IndexHash& verified_claim_set) {
+  return verified_claim_set.high >> SplitClaimSet::kHashShift;
+}
+
+// Forgers choose relayed claims. The root depends on them too, which prevents a birthday attack.
+std::uint64_t compute_all_hash(const IndexHash& claim_set, const IndexHash& root) {
+  Bytes input;
+  for (const std::uint64_t part : {root.high, root.low, claim_set.high, claim_set.low})
+    append_big_endian(input, part);
+  return compute_index_hash(input).high >> SplitClaimSet::kHashShift;
 }
 
 }  // namespace
@@ -58,20 +88,57 @@ const AlertDigest& ClaimIndex::get_digest() {
   return digest_;
 }
 
-AlertDigest ClaimIndex::get_attested_digest() {
+AlertDigest ClaimIndex::get_attested_digest(CheckScheduler& checks) {
   update_nodes();
-  std::unordered_set<HostId> origin_ids;
-  for (const AlertLog::Entry& entry : context_.logs.relayed.get_entries()) {
-    origin_ids.insert(entry.origin_id);
-    if (origin_ids.size() > kMaxBlindOriginCount) return {verified_claim_set_, digest_.root};
-  }
-  return digest_;
+  if (records_.relayed.empty()) return digest_;
+  SplitClaimSet claim_set{compute_all_hash(digest_.claim_set, digest_.root),
+                          compute_verified_hash(verified_claim_set_)};
+  if (has_checked_relayed_alerts(checks)) claim_set.build_hash = hash_builds(digest_.root);
+  return {claim_set.encode_hash(), digest_.root};
+}
+
+bool ClaimIndex::has_claims_of(const AlertDigest& digest) {
+  update_nodes();
+  return digest.claim_set == digest_.claim_set ||
+         SplitClaimSet::decode_hash(digest.claim_set).all_hash ==
+             compute_all_hash(digest_.claim_set, digest.root);
 }
 
 bool ClaimIndex::has_verified_claims_of(const AlertDigest& digest) {
-  static const IndexHash empty_set = hash_verified_claim_set({});
+  static const std::uint64_t empty_hash = compute_verified_hash(hash_claim_set({}));
   update_nodes();
-  return digest.claim_set == verified_claim_set_ || digest.claim_set == empty_set;
+  const std::uint64_t hash = SplitClaimSet::decode_hash(digest.claim_set).verified_hash;
+  return digest.claim_set == verified_claim_set_ || hash == empty_hash ||
+         hash == compute_verified_hash(verified_claim_set_);
+}
+
+bool ClaimIndex::has_needed_claims_of(const AlertDigest& digest) {
+  return has_verified_claims_of(digest) &&
+         (digest.claim_set == verified_claim_set_ || is_checked_on_own_builds(digest));
+}
+
+bool ClaimIndex::is_checked_on_own_builds(const AlertDigest& digest) const {
+  return SplitClaimSet::decode_hash(digest.claim_set).build_hash == hash_builds(digest.root);
+}
+
+bool ClaimIndex::has_checked_relayed_alerts(CheckScheduler& checks) const {
+  const auto is_checked = [&](const AlertLog::Entry& entry) {
+    const auto account = context_.accounts.find(entry.origin_id);
+    return (account != context_.accounts.end() &&
+            account->second.other_build_refutation_count.get_count(context_.current_time) > 0) ||
+           context_.find_service(entry.build->service) == nullptr ||
+           checks.get_verdicts().is_resolved(compute_alert_key(entry.alert_id));
+  };
+  return std::ranges::none_of(context_.services, &LocalService::has_sandbox_failure) &&
+         (checks.has_seen_forgery() ||
+          std::ranges::all_of(context_.logs.relayed.get_entries(), is_checked));
+}
+
+// With the root, a collision of two sets of builds concerns one witness and not all.
+std::uint16_t ClaimIndex::hash_builds(const IndexHash& root) const {
+  std::uint64_t hash = root.high;
+  for (const LocalService& service : context_.services) hash += service.keys.build_key;
+  return static_cast<std::uint16_t>(mix_bits(hash) | 1U);
 }
 
 std::span<const ClaimIndex::IndexedRecord> ClaimIndex::get_records(LogKind log) {

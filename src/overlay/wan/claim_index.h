@@ -4,6 +4,7 @@
 #include <unordered_map>
 
 #include "overlay/bounded_map.h"
+#include "overlay/checks/check_scheduler.h"
 #include "overlay/wan/datagrams.h"
 
 namespace tocsin::overlay::wan {
@@ -43,12 +44,19 @@ class ClaimIndex {
   explicit ClaimIndex(const Context& context) : context_(context) {}
 
   [[nodiscard]] const AlertDigest& get_digest();
-  // For a witness's statement. Forgers keep changing the relayed claims, and so the root, faster
-  // than a witness can send it to every site. With over kMaxBlindOriginCount origins in the relayed
-  // log, claim_set therefore stands for the verified claims alone.
-  [[nodiscard]] AlertDigest get_attested_digest();
-  // True if `digest` is of that kind, and this host has verified the same claims or they are none.
+  // For a witness's statement. Forgers keep the relayed claims of all hosts different, and a
+  // witness cannot send its root to every site in time. So unless the relayed log is empty,
+  // claim_set has three hashes: 56 bits of all claims, 56 of the verified claims, and 16 of the
+  // builds on which the relayed alerts were checked, or zero.
+  [[nodiscard]] AlertDigest get_attested_digest(CheckScheduler& checks);
+  // These accept both kinds of digest, and false means only that the index must be compared.
+  // True if this host lists the same claims as the digest's owner.
+  [[nodiscard]] bool has_claims_of(const AlertDigest& digest);
+  // True if this host has verified every claim that the owner has verified.
   [[nodiscard]] bool has_verified_claims_of(const AlertDigest& digest);
+  // True if, in addition, the owner has no relayed alert that is unchecked on this host's builds.
+  [[nodiscard]] bool has_needed_claims_of(const AlertDigest& digest);
+  [[nodiscard]] bool is_checked_on_own_builds(const AlertDigest& digest) const;
   // Ordered by claim key. Both are valid until a log changes.
   [[nodiscard]] std::span<const IndexedRecord> get_records(LogKind log);
   [[nodiscard]] std::span<const IndexedRecord> find_records(LogKind log, std::uint64_t claim_key);
@@ -61,6 +69,10 @@ class ClaimIndex {
  private:
   using NodeMap = std::unordered_map<IndexHash, std::shared_ptr<const IndexNode>>;
 
+  // True if no relayed alert for this host's services awaits a verdict, except probable forgeries:
+  // those of origins that it has refuted, or all after a forgery for a running build.
+  [[nodiscard]] bool has_checked_relayed_alerts(CheckScheduler& checks) const;
+  [[nodiscard]] std::uint16_t hash_builds(const IndexHash& root) const;
   void update_records(LogKind log);
   void update_nodes();
   void append_relayed_service_entries(std::vector<IndexEntry>& entries);
@@ -72,7 +84,7 @@ class ClaimIndex {
   PerLog<std::uint64_t> indexed_heads_;
   PerLog<std::uint64_t> hashed_heads_;
   AlertDigest digest_{};
-  IndexHash verified_claim_set_;
+  IndexHash verified_claim_set_;  // What claim_set would be without the relayed log.
   NodeMap own_nodes_;
   BoundedMap<IndexHash, std::shared_ptr<const IndexNode>, 1024> other_nodes_;
 };

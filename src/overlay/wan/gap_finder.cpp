@@ -35,8 +35,9 @@ Gaps GapFinder::find_gaps(HostIndex owner, const AlertDigest& digest, Scope scop
     if ((claim.services & services) != 0 && !skips_claim(claim.claim_key, search))
       search.proof_groups.emplace(group, claim);
   }
-  if ((scope != Scope::Verified || !index_.has_verified_claims_of(digest)) &&
-      (digest.claim_set != index_.get_digest().claim_set || has_unproven_relayed_claim(search)))
+  const bool has_claims = scope == Scope::Verified ? index_.has_verified_claims_of(digest)
+                                                   : index_.has_needed_claims_of(digest);
+  if (!has_claims && (!index_.has_claims_of(digest) || has_unproven_relayed_claim(search)))
     visit_node(digest.root, 0, services, search);
   if (!search.gaps.needs_request() && !search.proof_groups.empty()) {
     search.is_proof_pass = true;

@@ -101,7 +101,7 @@ void WanOverlay::handle_membership_change(const Membership& previous_membership)
 
 AlertDigest WanOverlay::attest_alerts() {
   uploader_.mark_as_witness();
-  return index_.get_attested_digest();
+  return index_.get_attested_digest(checks_);
 }
 
 IndexHash WanOverlay::hash_verified_claims() {

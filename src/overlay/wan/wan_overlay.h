@@ -25,6 +25,9 @@ class WanOverlay {
   // For a witness's statement. For the next minutes, any host may fetch what it covers.
   [[nodiscard]] AlertDigest attest_alerts();
   [[nodiscard]] bool has_backlog() const { return uploader_.has_backlog(); }
+  [[nodiscard]] bool is_checked_on_own_builds(const AlertDigest& digest) const {
+    return index_.is_checked_on_own_builds(digest);
+  }
   // Also covers this host's builds, because a host of another build need not hold an alert.
   [[nodiscard]] IndexHash hash_verified_claims();
   // Fetches the alerts for `services` that a witness's digest covers, while the calls continue.
