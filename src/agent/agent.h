@@ -88,6 +88,7 @@ class Agent final : private overlay::HostEnvironment {
   void offer_roster(Bytes encoding) override;
   void save_committee(ByteView encoding) override;
   Bytes load_committee() override;
+  std::vector<AlertId> list_refuted_alerts() override;  // In verdict_requests.cpp.
   bool offer_directive(ByteView encoding) override {
     return add_directive(encoding) && directives_.get_set().has_encoding(encoding);
   }

@@ -100,7 +100,7 @@ void ProtectedService::handle_verdict(std::list<PendingCheck>::iterator check,
     return start_check(std::move(next_check));
   }
   ++check_counts_.at(static_cast<std::size_t>(result.verdict));
-  ledger_.record_verdict(EncodedAlert(check->alert).id, result);
+  ledger_.record_verdict(EncodedAlert(check->alert).id, result, check->attempt.has_value());
   const VerdictHandler handler = std::move(check->handler);
   if (result.verdict == Verdict::Verified) {
     const Proof& proof = check->proof.emplace(record_proof(check->alert, result.bug, result.gap));

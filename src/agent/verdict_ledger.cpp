@@ -36,16 +36,37 @@ void VerdictLedger::set_replicas(const BuildId& build_id, OpaqueReplicaSpec spec
                                  {"state", get_state_name(fleet_wire::NO_ALERT)}});
   }
   spec_ = std::move(spec);
-  if (std::exchange(build_id_, build_id) == build_id) return;
+  if (std::exchange(build_id_, build_id) == build_id) return restore_refutations();
   lookup_timer_.reset();
   package_version_ = {};
   const auto alert_ids = context_.store.get_reader()
                              .list_non_reproducing_alerts(get_declaration_id())
                              .value_or(std::vector<AlertId>());
   declared_alert_ids_ = {alert_ids.begin(), alert_ids.end()};
+  restore_refutations();
 }
 
-void VerdictLedger::record_verdict(const AlertId& alert_id, const CheckResult& result) {
+void VerdictLedger::restore_refutations() {
+  // Another release may detect what this one misses.
+  refutations_.set_replicas(TOCSIN_VERSION + Bytes(build_id_.as_bytes()) +
+                            spec_.encode_fingerprint());
+  const CheckResult result{.verdict = Verdict::Refuted,
+                           .description = "an earlier check on equal replicas found no violation"};
+  for (const AlertId& alert_id : get_saved_refutations()) {
+    if (entries_.size() == kMaxEntryCount) break;
+    entries_.push_back({alert_id, result, get_current_time()});
+    write_state_event(entries_.back());
+  }
+  if (!entries_.empty()) schedule_package_lookup();
+}
+
+void VerdictLedger::record_verdict(const AlertId& alert_id, const CheckResult& result,
+                                   bool is_peer_alert) {
+  if (result.verdict == Verdict::Refuted) {
+    if (is_peer_alert) refutations_.add_alert(alert_id);
+  } else if (result.verdict != Verdict::Inconclusive) {
+    refutations_.remove_alert(alert_id);
+  }
   const auto previous = std::ranges::find(entries_, alert_id, &Entry::alert_id);
   const bool is_repeated = previous != entries_.end() && previous->result.verdict == result.verdict;
   if (previous != entries_.end()) {
@@ -60,6 +81,10 @@ void VerdictLedger::record_verdict(const AlertId& alert_id, const CheckResult& r
   entries_.push_back({alert_id, result, get_current_time()});
   if (is_repeated || result.verdict == Verdict::Inconclusive) return;
   write_state_event(entries_.back());
+  schedule_package_lookup();
+}
+
+void VerdictLedger::schedule_package_lookup() {
   if (lookup_timer_) return;
   lookup_timer_ = std::make_shared<asio::steady_timer>(context_.io_context, kPackageLookupDelay);
   lookup_timer_->async_wait([this, timer = std::weak_ptr(lookup_timer_)](std::error_code) {

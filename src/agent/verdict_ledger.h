@@ -6,6 +6,7 @@
 #include <set>
 
 #include "agent/host_context.h"
+#include "agent/saved_refutations.h"
 #include "agent/self_report.pb.h"
 #include "verifier/package_version.h"
 #include "verifier/verdict.h"
@@ -30,11 +31,17 @@ class VerdictLedger {
   VerdictLedger(const HostContext& context, std::string service)
       : context_(context), service_(std::move(service)) {}
 
-  // Call it whenever the replicas have changed. Every alert is then checked again.
+  // Call it whenever the replicas have changed. Every alert is then checked again, unless equal
+  // replicas have refuted it.
   void set_replicas(const BuildId& build_id, OpaqueReplicaSpec spec);
   // Until set_replicas, no package can be looked up.
   void release_files() { spec_ = {}; }
-  void record_verdict(const AlertId& alert_id, const CheckResult& result);
+  // Only a check for the overlay accepts any violation, so only its refutation is saved.
+  void record_verdict(const AlertId& alert_id, const CheckResult& result,
+                      bool is_peer_alert = false);
+  [[nodiscard]] const std::set<AlertId>& get_saved_refutations() const {
+    return refutations_.get_alert_ids();
+  }
 
   // Declares that the build has none of the bugs of these alerts, or withdraws every declaration.
   // `handler` reports whether that is durable.
@@ -54,10 +61,13 @@ class VerdictLedger {
  private:
   [[nodiscard]] BuildId get_declaration_id() const;
   void write_state_event(const Entry& entry);
+  void restore_refutations();
+  void schedule_package_lookup();
   void start_package_lookup() const;
 
   HostContext context_;
   std::string service_;
+  SavedRefutations refutations_{context_, service_};
   BuildId build_id_;
   OpaqueReplicaSpec spec_;
   std::deque<Entry> entries_;

@@ -78,4 +78,11 @@ Result<> handle_service_declare_request(Agent& agent, const Json& request,
   return {};
 }
 
+std::vector<AlertId> Agent::list_refuted_alerts() {
+  std::vector<AlertId> alert_ids;
+  for (const auto& [name, service] : services_)
+    std::ranges::copy(service->get_ledger().get_saved_refutations(), std::back_inserter(alert_ids));
+  return alert_ids;
+}
+
 }  // namespace tocsin

@@ -70,6 +70,8 @@ class HostEnvironment {
   [[nodiscard]] virtual bool has_sandbox_failure(std::string_view /*service*/) { return false; }
   // Evaluates the filters derived on the running build, including those that the operator disabled.
   [[nodiscard]] virtual Coverage get_coverage(const Alert& alert) = 0;
+  // The peers' alerts that replicas like the present ones have refuted, also before a restart.
+  [[nodiscard]] virtual std::vector<AlertId> list_refuted_alerts() { return {}; }
   // Returns the encoding of a verified alert, saved or not, or std::nullopt if it is unreadable.
   [[nodiscard]] virtual std::optional<Bytes> load_alert(const AlertId& alert_id) = 0;
 

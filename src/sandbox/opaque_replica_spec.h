@@ -22,6 +22,9 @@ class OpaqueReplicaSpec {
   [[nodiscard]] nlohmann::json describe_build() const;
   // True if both start the same replicas, so that a verdict of one holds for the other.
   [[nodiscard]] bool is_equivalent(const OpaqueReplicaSpec& other) const;
+  // The same after a restart of the service or the host, unless the replicas differ in more than
+  // their build and the sizes of data files. It can be large.
+  [[nodiscard]] Bytes encode_fingerprint() const;
   // True if the build is that of `earlier` with further libraries.
   [[nodiscard]] bool extends_build(const OpaqueReplicaSpec& earlier) const;
   // Writes a few bytes only, so it does not block on an idle channel.

@@ -24,6 +24,10 @@ void VerdictTable::discard_failures() {
   resolved_keys_ = {};
   deferred_keys_ = {};
   checked_claim_keys_ = {};
+  for (const AlertId& alert_id : context_.host.list_refuted_alerts()) {
+    histories_[alert_id].is_unproven = true;
+    resolved_keys_[compute_alert_key(alert_id)] = true;
+  }
 }
 
 bool VerdictTable::is_verified(const AlertKey& alert_key) const {

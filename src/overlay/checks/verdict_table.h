@@ -26,7 +26,7 @@ class VerdictTable {
   }
   void mark_claim_as_checked(std::uint64_t claim_key) { checked_claim_keys_[claim_key] = true; }
   [[nodiscard]] History& edit_history(const AlertId& alert_id) { return histories_[alert_id]; }
-  // Keeps only the proofs.
+  // Keeps only the proofs, and the refutations that the host has saved for its present replicas.
   void discard_failures();
 
   [[nodiscard]] History get_history(const AlertId& alert_id) const {

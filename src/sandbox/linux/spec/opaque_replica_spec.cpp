@@ -71,6 +71,17 @@ bool OpaqueReplicaSpec::is_equivalent(const OpaqueReplicaSpec& other) const {
   return describe_replicas(*this) == describe_replicas(other);
 }
 
+Bytes OpaqueReplicaSpec::encode_fingerprint() const {
+  ReplicaSpec spec = *this;
+  for (auto& [path, file] : spec.data_files) file.size_bytes = 0;
+  auto [encoding, files] = describe_replicas(std::move(spec));
+  for (const FileMetadata& file : files) {
+    append_big_endian(encoding, file.size_bytes);
+    append_big_endian(encoding, static_cast<std::uint64_t>(file.change_time_ns));
+  }
+  return encoding;
+}
+
 bool OpaqueReplicaSpec::extends_build(const OpaqueReplicaSpec& earlier) const {
   const auto describe_earlier_part = [&earlier](const ReplicaSpec& spec) {
     ReplicaSpec part{.arguments = spec.arguments};

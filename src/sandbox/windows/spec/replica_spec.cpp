@@ -119,6 +119,21 @@ bool OpaqueReplicaSpec::is_equivalent(const OpaqueReplicaSpec& other) const {
   return settings == other.settings && get_members(*spec_) == get_members(*other.spec_);
 }
 
+Bytes OpaqueReplicaSpec::encode_fingerprint() const {
+  Bytes encoding = encode_replica_settings(settings).SerializeAsString();
+  for (const std::string& argument : spec_->arguments) append_framed_message(encoding, argument);
+  for (const std::string& variable : spec_->environment) append_framed_message(encoding, variable);
+  append_framed_message(encoding, spec_->working_directory);
+  for (const auto& [source, destination] : settings.seed_data) {
+    for (const Path& path : list_files(source).value_or(std::vector<Path>())) {
+      append_framed_message(encoding, path.string());
+      append_big_endian(encoding,
+                        static_cast<std::uint64_t>(read_file_metadata(path).change_time_ns));
+    }
+  }
+  return encoding;
+}
+
 bool OpaqueReplicaSpec::extends_build(const OpaqueReplicaSpec& earlier) const {
   ReplicaSpec part = *spec_;
   part.settings = settings;
