@@ -170,7 +170,7 @@ TEST(Checkpoint, restores_after_a_trace_that_ends_inside_a_request) {
 TEST(Checkpoint, discards_the_replica_after_an_irreversible_effect) {
   TracedService service = start_stateful_fixture("tcp");
   for (const char* command :
-       {"ignore", "pipe", "close", "create", "umask", "protect", "raise", "linger"}) {
+       {"ignore", "handle", "pipe", "close", "create", "umask", "protect", "raise", "linger"}) {
     const Bytes task_id = read_next_replica_state(service).at("task_id");
     EXPECT_THAT(replay_restorably(service, {command}).replies, ElementsAre("1")) << command;
     EXPECT_NE(read_next_replica_state(service).at("task_id"), task_id) << command;

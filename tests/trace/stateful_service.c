@@ -82,6 +82,7 @@ static void run_reversible_command(const char* command) {
 
 static void run_irreversible_command(const char* command) {
   if (strcmp(command, "ignore") == 0) require(signal(SIGUSR2, SIG_IGN) != SIG_ERR);
+  if (strcmp(command, "handle") == 0) require(signal(SIGRTMAX, _exit) != SIG_ERR);
   if (strcmp(command, "pipe") == 0) require(write(pipe_ends[1], "x", 1) == 1);
   if (strcmp(command, "close") == 0) close(pipe_ends[0]);
   if (strcmp(command, "create") == 0)

@@ -44,6 +44,10 @@ std::optional<ThreadSnapshot> save_thread(int task_id) {
   return ThreadSnapshot{*registers, read_extended_state(task_id), read_signal_mask(task_id)};
 }
 
+SignalDispositions read_signal_dispositions(int process_id) {
+  return {read_signal_set(process_id, "SigCgt"), read_signal_set(process_id, "SigIgn")};
+}
+
 bool restore_thread(int task_id, const ThreadSnapshot& thread) {
   write_registers(task_id, thread.registers);
   write_signal_mask(task_id, thread.signal_mask);
@@ -100,10 +104,12 @@ bool Checkpoint::install_filters(CheckpointFilters& filters) {
     for (int descriptor = 0; free_descriptors.size() < kUnobservedDescriptorCount; ++descriptor) {
       if (!process.descriptors.contains(descriptor)) free_descriptors.push_back(descriptor);
     }
-    if (!filters.contains(free_descriptors)) {
-      Result<SeccompProgram> filter = compile_checkpoint_filter(free_descriptors);
+    process.signal_dispositions = read_signal_dispositions(process_id);
+    const std::pair key(free_descriptors, process.signal_dispositions.handled_signals);
+    if (!filters.contains(key)) {
+      Result<SeccompProgram> filter = compile_checkpoint_filter(key.first, key.second);
       if (!filter) return false;
-      filters.emplace(free_descriptors, std::move(*filter));
+      filters.emplace(key, std::move(*filter));
     }
     const ThreadSnapshot& main_thread = process.threads.at(process_id);
     CallInjector injector(tasks_, process_id, main_thread.registers, blocked_task_ids_);
@@ -114,10 +120,9 @@ bool Checkpoint::install_filters(CheckpointFilters& filters) {
       process.signal_actions[number] = read_task_memory(process_id, address, kSignalActionBytes);
     }
     // A huge page can become resident without a page fault.
-    const bool is_installed =
-        injector.run_call({SYS_prctl, {PR_SET_THP_DISABLE, 1}}) &&
-        injector.run_call({SYS_prctl, {PR_SET_NO_NEW_PRIVS, 1}}) &&
-        install_filter(injector, filters.at(free_descriptors).get_instructions());
+    const bool is_installed = injector.run_call({SYS_prctl, {PR_SET_THP_DISABLE, 1}}) &&
+                              injector.run_call({SYS_prctl, {PR_SET_NO_NEW_PRIVS, 1}}) &&
+                              install_filter(injector, filters.at(key).get_instructions());
     if (!restore_thread(process_id, main_thread) || !is_installed) return false;
   }
   return true;
@@ -243,6 +248,7 @@ bool Checkpoint::undo_calls(int process_id, ProcessSnapshot& process) {
         return false;
     }
   }
+  if (read_signal_dispositions(process_id) != process.signal_dispositions) return false;
   std::vector<SystemCall> calls =
       may_have_new_pages ? process.memory.plan_removals() : std::vector<SystemCall>();
   std::ranges::move(std::exchange(process.reserving_calls, {}), std::back_inserter(calls));

@@ -12,8 +12,9 @@
 
 namespace tocsin {
 
-// Compiling a filter costs more than a checkpoint. The key is the free descriptors.
-using CheckpointFilters = std::map<std::vector<int>, SeccompProgram>;
+// Compiling a filter costs more than a checkpoint. The key is the arguments of
+// compile_checkpoint_filter.
+using CheckpointFilters = std::map<std::pair<std::vector<int>, std::uint64_t>, SeccompProgram>;
 
 struct CheckpointLimits {
   std::uint64_t max_snapshot_bytes = std::uint64_t{32} << 20;  // Writing it back takes about 5 ms.

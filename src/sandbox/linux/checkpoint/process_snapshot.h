@@ -13,6 +13,14 @@ namespace tocsin {
 // system() changes the actions of the first two, and the first pthread_create that of the third.
 inline constexpr std::array<std::uint64_t, 3> kRestoredSignals = {SIGINT, SIGQUIT, __SIGRTMIN + 1};
 
+// Bit n - 1 stands for signal n.
+struct SignalDispositions {
+  std::uint64_t handled_signals = 0;
+  std::uint64_t ignored_signals = 0;
+
+  bool operator==(const SignalDispositions&) const = default;
+};
+
 struct ThreadSnapshot {
   Registers registers{};  // At a `syscall` instruction.
   Bytes extended_state;
@@ -26,6 +34,7 @@ struct ProcessSnapshot {
   std::map<int, ThreadSnapshot> threads;
   std::uint64_t program_break = 0;
   std::map<std::uint64_t, Bytes> signal_actions;
+  SignalDispositions signal_dispositions;
 
   bool has_changed_mappings = false;
   bool has_changed_signal_actions = false;

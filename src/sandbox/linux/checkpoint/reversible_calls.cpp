@@ -274,7 +274,8 @@ class CallRecorder {
 
 }  // namespace
 
-Result<SeccompProgram> compile_checkpoint_filter(std::span<const int> free_descriptors) {
+Result<SeccompProgram> compile_checkpoint_filter(std::span<const int> free_descriptors,
+                                                 std::uint64_t handled_signals) {
   using Kind = ArgumentCondition::Kind;
   SeccompPolicy policy(kTraceSyscall);
   policy.add_rules(kAllowSyscall, kTransientCalls);
@@ -294,6 +295,12 @@ Result<SeccompProgram> compile_checkpoint_filter(std::span<const int> free_descr
     for (const std::uint64_t command : {F_GETFL, F_SETFL, F_GETFD, F_SETFD})
       policy.add_rule(kAllowSyscall, SYS_fcntl,
                       {{0, Kind::Equal, descriptor}, {1, Kind::Equal, command}});
+  }
+  for (std::uint64_t number = 1; number < NSIG; ++number) {
+    // Only the flags of SIGCHLD have an effect without a handler.
+    if ((handled_signals >> (number - 1) & 1) == 0 && number != SIGCHLD &&
+        std::ranges::count(kRestoredSignals, number) == 0)
+      policy.add_rule(kAllowSyscall, SYS_rt_sigaction, {{0, Kind::Equal, number}});
   }
   return policy.compile();
 }

@@ -10,9 +10,11 @@
 namespace tocsin {
 
 // Returns a filter that stops a task at every system call, except those that have no lasting effect
-// and those on free_descriptors, which the replica does not have before its input.
+// and those on free_descriptors, which the replica does not have before its input. Nor does it
+// stop at the rt_sigaction of most signals outside handled_signals, which the child of posix_spawn
+// resets one by one. SignalDispositions shows each effective change of those.
 [[nodiscard]] Result<SeccompProgram> compile_checkpoint_filter(
-    std::span<const int> free_descriptors);
+    std::span<const int> free_descriptors, std::uint64_t handled_signals);
 
 // Call before a task of process_id makes `call`. Notes in `processes` what must be undone, and
 // returns false if something cannot be.
