@@ -133,20 +133,34 @@ void write_call(int task_id, Transfer& transfer, Registers registers) {
   transfer.is_rewound = true;
 }
 
-}  // namespace
-
-void prepare_child_signal(const TaskEvent& event) {
-  // The kernel resumes these by itself.
+// The kernel resumes such a call by itself.
+bool is_in_resumed_call(int task_id) {
   constexpr std::array<std::int64_t, 10> kResumedCalls = {
       SYS_clock_nanosleep, SYS_futex,           SYS_nanosleep, SYS_poll,  SYS_ppoll,
       SYS_pselect6,        SYS_restart_syscall, SYS_select,    SYS_wait4, SYS_waitid};
+  const std::optional<BlockedSyscall> call = read_blocked_syscall(task_id);
+  return call && std::ranges::count(kResumedCalls, call->number) > 0;
+}
+
+// The kernel wakes no other thread if the child's creator can take the signal.
+bool absorbs_child_signal(int creator_id) {
+  return is_in_resumed_call(creator_id) &&
+         (read_signal_set(creator_id, "SigBlk") >> (SIGCHLD - 1) & 1) == 0 &&
+         read_task_state(creator_id) == 'S';
+}
+
+}  // namespace
+
+void prepare_child_signal(const TaskEvent& event, int creator_id) {
   if (!event.is_termination() || !is_thread_of_process(event.task_id, event.task_id)) return;
   const int parent_id = read_status_number(event.task_id, "PPid");
+  if (creator_id != 0 && is_thread_of_process(creator_id, parent_id) &&
+      absorbs_child_signal(creator_id))
+    return;
   const std::set<int> task_ids = list_threads(parent_id);
   if (task_ids.size() < 2 || has_signal_handler(parent_id, SIGCHLD)) return;
   for (const int task_id : task_ids) {
-    const std::optional<BlockedSyscall> call = read_blocked_syscall(task_id);
-    if (!call || std::ranges::count(kResumedCalls, call->number) == 0) interrupt_task(task_id);
+    if (!is_in_resumed_call(task_id)) interrupt_task(task_id);
   }
 }
 

@@ -13,8 +13,8 @@ namespace tocsin {
 // For poll_prepared_event. A SIGCHLD that a traced process ignores wakes one of its threads, which
 // returns early without any stop if another one takes the signal. So before a child's termination
 // is received, this interrupts the threads whose calls that could end. ModuleHolds needs no such
-// help.
-void prepare_child_signal(const TaskEvent& event);
+// help. creator_id is the thread that has created the event's task, or 0.
+void prepare_child_signal(const TaskEvent& event, int creator_id);
 
 // Keeps tracing from shortening a live service's blocking transfers.
 //

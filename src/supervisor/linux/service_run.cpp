@@ -95,7 +95,10 @@ std::unique_ptr<IdleInitProcess> ServiceRun::release_init_process() {
 void ServiceRun::process_events() {
   has_pending_events_ = true;
   for (int count = 0; count < kMaxEventBatchCount && has_pending_events_ && !end_; ++count) {
-    const auto event = poll_prepared_event(prepare_child_signal);
+    const auto event = poll_prepared_event([this](const TaskEvent& next) {
+      const auto creator = creator_ids_by_task_.find(next.task_id);
+      prepare_child_signal(next, creator == creator_ids_by_task_.end() ? 0 : creator->second);
+    });
     has_pending_events_ = event.has_value();
     if (event) handle_event(*event);
     if (const auto deferred = filters_.take_deferred_event()) handle_service_event(*deferred);
@@ -209,6 +212,7 @@ void ServiceRun::handle_event(const TaskEvent& event) {
   // A new task's events can precede its parent's, so it may already have been reaped.
   if (event.is_task_creation() && is_unreaped_task(event.value)) {
     task_ids_.insert(event.value);
+    creator_ids_by_task_[event.value] = event.task_id;
     processes_.observe_task_creation(event.value);
   }
   if (event.task_id == init_process_id_) return handle_init_event(event);
@@ -276,6 +280,7 @@ void ServiceRun::handle_termination(const TaskEvent& event) {
   const bool has_hit_filter = filters_.remove_process(event.task_id);
   const bool has_faulted = crash_monitor_.remove_process(event.task_id) || has_hit_filter;
   exec_calls_by_task_.erase(event.task_id);
+  creator_ids_by_task_.erase(event.task_id);
   const bool is_main = event.task_id == processes_.get_main_id();
   const bool had_listened = processes_.has_listened();
   const std::optional<ProcessEnd> end =

@@ -130,6 +130,7 @@ class ServiceRun {
   FileDescriptor error_socket_;
   int init_process_id_;  // 0 once it has been reaped.
   std::set<int> task_ids_;
+  std::map<int, int> creator_ids_by_task_;
   // Until the init process reports its fork, a stopped task may belong to the previous run.
   std::optional<std::map<int, TaskEvent>> early_events_{std::in_place};
   bool is_init_released_ = false;
