@@ -14,6 +14,7 @@ ServiceScreening::ServiceScreening(const HostContext& context, FilterCatalog& ca
 }
 
 void ServiceScreening::prepare_screener(const OpaqueReplicaSpec& spec) {
+  launcher_.retire_screeners();
   // With a filter, the first client starts a screener anyway.
   catalog_.get_records().empty() ? launcher_.start_standby(spec) : launcher_.discard_standby();
 }
@@ -45,8 +46,10 @@ void ServiceScreening::update_guard() {
   const std::vector<std::string> previous_locations =
       std::exchange(unchecked_locations_, catalog_.list_unchecked_locations());
   if (std::exchange(setup_fingerprint_, fingerprint) != fingerprint ||
-      previous_locations != unchecked_locations_)
+      previous_locations != unchecked_locations_) {
+    launcher_.retire_screeners();
     guard_.discard_verdicts(service_);
+  }
   const BugProtection protection = catalog_.get_weakest_protection();
   guard_.set_screening_policy(
       service_, {protection == BugProtection::Covered, protection >= BugProtection::Checked,

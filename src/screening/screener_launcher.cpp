@@ -1,5 +1,7 @@
 #include "screening/screener_launcher.h"
 
+#include <algorithm>
+
 #include "platform/child_process.h"
 #include "platform/local_socket.h"
 #include "platform/message_channel.h"
@@ -22,6 +24,7 @@ struct ScreenerLauncher::Process {
   std::optional<ChildProcess> child{};
   std::unique_ptr<MessageChannel> channel{};
   FileDescriptor standby_guard_channel{};  // Valid until the standby is activated.
+  bool is_retired = false;
 };
 
 ScreenerLauncher::ScreenerLauncher(asio::io_context& io_context, std::string service)
@@ -49,6 +52,11 @@ void ScreenerLauncher::discard_standby() {
       [](const auto& process) { return process->standby_guard_channel.is_valid(); });
 }
 
+void ScreenerLauncher::retire_screeners() {
+  for (const auto& process : processes_)
+    process->is_retired = !process->standby_guard_channel.is_valid();
+}
+
 FileDescriptor ScreenerLauncher::activate_standby(const screening_wire::Setup& setup) {
   for (const auto& process : processes_) {
     if (!process->standby_guard_channel.is_valid() || !process->child) continue;
@@ -66,10 +74,14 @@ Result<FileDescriptor> ScreenerLauncher::request_process(const OpaqueReplicaSpec
                                                          const screening_wire::Setup& setup) {
   if (processes_.size() == kMaxScreenerCount) processes_.pop_front();
   TOCSIN_ASSIGN_OR_RETURN(guard_sockets, create_socket_pair());
+  const bool has_primary = std::ranges::any_of(processes_, [](const auto& process) {
+    return !process->is_retired && !process->setup.is_secondary();
+  });
   const auto entry = processes_.insert(
       processes_.end(),
       std::make_shared<Process>(
           Process{spec, setup, std::move(guard_sockets.second), asio::steady_timer(io_context_)}));
+  (*entry)->setup.set_is_secondary(has_primary);
   (*entry)->reservation =
       HostResources::get(io_context_)
           .reserve_replica(service_,

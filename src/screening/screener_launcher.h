@@ -42,6 +42,8 @@ class ScreenerLauncher {
   void discard_standby();
   // Like start_screener, with the standby's spec. The result is invalid if there is no standby.
   [[nodiscard]] FileDescriptor activate_standby(const screening_wire::Setup& setup);
+  // Call it when the guard is told to close the channels of all screeners.
+  void retire_screeners();
   // Why a screener last failed; empty if none has. Printable ASCII.
   [[nodiscard]] const std::string& get_last_error() const { return last_error_; }
 

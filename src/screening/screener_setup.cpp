@@ -15,7 +15,8 @@ Result<ScreenerSettings> receive_screener_settings(int channel, const ReplicaLim
                           {setup.disabled_bug_ids().begin(), setup.disabled_bug_ids().end()},
                           limits,
                           setup.is_standby(),
-                          {setup.unchecked_locations().begin(), setup.unchecked_locations().end()}};
+                          {setup.unchecked_locations().begin(), setup.unchecked_locations().end()},
+                          setup.is_secondary()};
 }
 
 int report_screener_exit(int channel, const Result<>& status) {

@@ -14,6 +14,7 @@ struct ScreenerSettings {
   ReplicaLimits limits;
   bool is_standby = false;
   std::vector<std::string> unchecked_locations;
+  bool is_secondary = false;
   std::optional<ExecutionFilter> edge_filter;  // For the replicas of fresh runs.
 };
 

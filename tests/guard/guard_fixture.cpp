@@ -104,6 +104,10 @@ void GuardFixture::create_agent() {
   handlers.load_filter = [this](const std::string&, const BugId&) { return encoded_filter_; };
   handlers.start_screener = [this](const std::string&) -> Result<FileDescriptor> {
     auto [own_socket, guard_socket] = require_value(create_socket_pair());
+    if (!should_start_screener_()) {
+      unready_screener_sockets_.push_back(std::move(own_socket));
+      return std::move(guard_socket);
+    }
     screeners_.emplace_back(io_context_, std::move(own_socket), [this](ReplicaRun run) {
       if (are_isolated_replicas_stalled_ && !run.is_shared) return;
       if (is_screening_automatic_ || !run.is_shared) return run.send_result(replica_model_(run));

@@ -95,6 +95,9 @@ class GuardFixture : public testing::Test {
   // Otherwise the shared replica's runs collect in shared_runs_.
   bool is_screening_automatic_ = true;
   bool are_isolated_replicas_stalled_ = false;
+  // Runs before the agent answers a request for a screener. If false, that one never gets ready.
+  std::function<bool()> should_start_screener_ = [] { return true; };
+  std::vector<FileDescriptor> unready_screener_sockets_;
   std::deque<ReplicaRun> shared_runs_;
   std::vector<ObservedSession> shadow_samples_;
   std::vector<BlockEvent> block_events_;

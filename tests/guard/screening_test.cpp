@@ -340,5 +340,68 @@ TEST_F(ScreeningTest, screens_in_isolation_while_the_shared_replica_is_stalled) 
   EXPECT_EQ(get_status().counters.unscreened_frame_count, 0);
 }
 
+TEST_F(ScreeningTest, accepts_the_late_result_of_a_shared_replica_until_another_has_started) {
+  is_screening_automatic_ = false;
+  should_start_screener_ = [this] { return screeners_.empty(); };
+  add_filter();
+  TestConnection connection = open_connection();
+  connection.client.send_bytes("benign");
+  const ReplicaRun run = take_shared_run();
+  run_until([&] { return !unready_screener_sockets_.empty(); });
+  run.send_result(make_run_result(screening_wire::CLEAN));
+  EXPECT_EQ(connection.service.receive_bytes(6), "benign");
+  EXPECT_EQ(get_status().counters.screened_frame_count, 1);
+}
+
+TEST_F(ScreeningTest, skips_no_input_that_awaits_the_start_of_an_isolated_replica) {
+  replica_model_ = [](const ReplicaRun&) { return make_run_result(screening_wire::CRASH); };
+  should_start_screener_ = [this] { return screeners_.empty(); };
+  add_filter();
+  // Without the start of a screener, these would spend their budget within 0.6 s.
+  std::vector<TestConnection> connections;
+  while (connections.size() < 64)
+    connections.emplace_back(open_connection("127.0.66." + std::to_string(connections.size() + 1)));
+  for (TestConnection& connection : connections) connection.client.send_bytes("input");
+  run_until([&] {
+    const GuardServiceStatus status = get_status();
+    return !status.screening_warnings.empty() || status.counters.unscreened_frame_count > 0;
+  });
+  EXPECT_EQ(get_status().counters.unscreened_frame_count, 0);
+}
+
+TEST_F(ScreeningTest, keeps_a_screener_that_the_agent_starts_after_a_change_of_checks) {
+  should_start_screener_ = [this] {
+    if (screeners_.empty()) guard_->discard_verdicts(settings_.name);
+    return true;
+  };
+  add_filter();
+  open_connection().exchange_messages();
+  EXPECT_EQ(screeners_.size(), 1);
+}
+
+TEST_F(ScreeningTest, skips_no_input_whose_round_has_run_a_new_program) {
+  Filter filter = make_exact_match_filter(ViolationType::FunctionArgument, "toy+0x1", {"alert"});
+  filter.execution.checks.push_back({CheckKind::CriticalCall});
+  encoded_filter_ = encode_filter(filter);
+  guard_->add_filter(settings_.name, kTestBugId, encoded_filter_, [](const Result<>&) {});
+  guard_->set_screening_policy(settings_.name, kCovered);
+  get_status();
+  ASSERT_EQ(deliver_input("TRIGGER", "127.0.66.1"), "");
+  is_screening_automatic_ = false;
+  are_isolated_replicas_stalled_ = true;
+  TestConnection injection = open_connection();
+  injection.client.send_bytes("input");
+  screening_wire::Result result = make_run_result(screening_wire::CLEAN);
+  result.add_exec_signatures("tool");
+  result.set_has_guesses(true);  // So only an isolated run shows whose program it is.
+  take_shared_run().send_result(result);
+  std::vector<TestConnection> connections;
+  while (connections.size() < 400) connections.emplace_back(open_connection());
+  for (TestConnection& connection : connections) connection.client.send_bytes("input");
+  for (TestConnection& connection : connections)
+    ASSERT_EQ(connection.service.receive_bytes(5), "input");
+  EXPECT_FALSE(injection.service.has_input());
+}
+
 }  // namespace
 }  // namespace tocsin

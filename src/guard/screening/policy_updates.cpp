@@ -134,8 +134,13 @@ void ScreeningPipeline::update_replica_availability(bool has_pool_failed) {
 }
 
 void ScreeningPipeline::schedule_update() {
-  const Duration delay = jobs_.empty() ? ScreeningPolicy::kMaxUpdateInterval : kUpdateInterval;
-  const TimePoint deadline = get_current_time() + delay;
+  const TimePoint current_time = get_current_time();
+  // Frequent updates of a backlog that does not change would take the CPU from its screener.
+  const Duration delay = jobs_.empty()
+                             ? ScreeningPolicy::kMaxUpdateInterval
+                             : std::clamp((current_time - jobs_.rbegin()->second.start_time) / 2,
+                                          kUpdateInterval, kReviewInterval);
+  const TimePoint deadline = current_time + delay;
   if (update_timer_.is_pending() && update_time_ <= deadline) return;
   update_time_ = deadline;
   update_timer_.start(delay);
@@ -184,9 +189,10 @@ void ScreeningPipeline::review_jobs(TimePoint current_time) {
   bool is_divisible = policy_.is_contended(current_time);  // One address uses one shard.
   for (auto& [job_id, job] : jobs_) {
     // The first proof of an attack is the slowest.
-    if (job.evidence.has_hit &&
-        (isolation_pool_.is_starting() || (job.stage == ScreeningStage::Classification &&
-                                           harmless_program_count_ < kMaxGraceProgramCount)))
+    if ((isolation_pool_.is_starting() &&
+         (job.evidence.has_hit || find_pool(job) == &isolation_pool_)) ||
+        (job.evidence.has_hit && job.stage == ScreeningStage::Classification &&
+         harmless_program_count_ < kMaxGraceProgramCount))
       policy_.extend_grace(current_time);
     // New input that waits behind a released backlog is no overload either.
     if (job.stage == ScreeningStage::Shared && has_released_input(*job.session))
@@ -209,9 +215,12 @@ void ScreeningPipeline::requeue_job(ScreeningJob& job, TimePoint current_time) {
   ScreenerPool* const pool = find_pool(job);
   if (pool == nullptr) return;
   const bool is_shared = job.stage == ScreeningStage::Shared;
-  // One request can keep a shared replica busy until its CPU limit.
-  const bool is_stalled = is_shared && coverage_.is_covered && pool->is_stalled(current_time) &&
-                          job.has_short_history();
+  // One request can keep a shared replica busy until its CPU limit. On an overloaded host that
+  // replica is only slow, and answers long before another screener has started.
+  const bool needs_other_replica = is_shared && coverage_.is_covered &&
+                                   pool->is_stalled(current_time) && job.has_short_history();
+  if (needs_other_replica) isolation_pool_.start_first_screener();
+  const bool is_stalled = needs_other_replica && isolation_pool_.is_ready();
   const bool has_lost_shard = is_shared && job.shard_index > 0 && !pool->is_ready();
   // The start of a flood was queued before its addresses became suspects.
   const bool has_changed_lane = !job.is_running && job.entry.lane == QueueLane::Ordinary &&

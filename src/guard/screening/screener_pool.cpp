@@ -148,8 +148,11 @@ void ScreenerPool::remove_screener(Screener& screener) {
   schedule_dispatch();
 }
 
-void ScreenerPool::stop_screeners() {
-  while (!screeners_.empty()) remove_screener(screeners_.front());
+void ScreenerPool::stop_screeners(bool keeps_requested) {
+  for (auto next = screeners_.begin(); next != screeners_.end();) {
+    Screener& screener = *next++;
+    if (!keeps_requested || screener.channel.is_open()) remove_screener(screener);
+  }
   retry_delay_ = {};
   start_timer_.cancel();
 }

@@ -42,8 +42,9 @@ class ScreenerPool {
 
   // Takes the socket if this pool asked for the screener. An invalid one reports a failure.
   void attach_screener(std::uint64_t screener_id, FileDescriptor& socket);
-  // Call it outside the handlers. Later requests start new screeners.
-  void stop_screeners();
+  // Call it outside the handlers. Later requests start new screeners. keeps_requested spares
+  // those for which attach_screener is still to come.
+  void stop_screeners(bool keeps_requested);
   void replace_replicas();
   // Does nothing if the pool has a screener, or its last one has just failed.
   void start_first_screener();

@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration kMaxLiveHitDelay = std::chrono::seconds(1);
 constexpr std::size_t kMaxLiveReplyBytes = 4096;
+constexpr std::size_t kMaxFollowedHitCount = 8;
 
 ScreenerPool::Limits make_isolation_limits() {
   return {.max_screener_count = std::clamp<std::size_t>(count_usable_cores() * 3 / 4, 2, 8),
@@ -71,7 +72,8 @@ void ScreeningPipeline::restart_screeners() {
   permitted_exec_signatures_.clear();
   harmless_program_count_ = 0;
   refused_flow_hashes_.clear();
-  visit_pools(&ScreenerPool::stop_screeners);
+  // The agent answers a pending request after this command, and so with the new checks.
+  visit_pools([this](ScreenerPool& pool) { pool.stop_screeners(agent_.is_open()); });
   if (!agent_.is_open()) classifications_.abandon_outstanding_requests();
   update_replica_availability(/*has_pool_failed=*/false);
 }
@@ -168,8 +170,14 @@ void ScreeningPipeline::end_session(const LoggedSession& session) {
 }
 
 void ScreeningPipeline::forget_session(std::uint64_t session_id) {
-  const SessionState state = sessions_.extract(session_id).mapped();
+  close_shared_connection(session_id);
+  sessions_.erase(session_id);
+}
+
+void ScreeningPipeline::close_shared_connection(std::uint64_t session_id) {
+  SessionState& state = sessions_.at(session_id);
   if (state.replica_number == 0) return;
+  state.followed_frame_count.reset();
   if (screening_wire::Request* request = shards_.at(state.shard_index).pool.add_notification()) {
     request->set_session_id(session_id);
     request->set_ends_session(true);
@@ -203,6 +211,10 @@ ScreeningJob* ScreeningPipeline::find_job(std::uint64_t job_id) {
 }
 
 void ScreeningPipeline::enter_stage(ScreeningJob& job, ScreeningStage stage, IsolationScope scope) {
+  // Each open connection of a variant that awaits its proof would slow the shared replica's rounds.
+  if (job.evidence.has_hit && jobs_.size() > kMaxFollowedHitCount && job.has_short_history() &&
+      sessions_.at(job.session->session_id).followed_frame_count)
+    close_shared_connection(job.session->session_id);
   job.stage = stage;
   job.scope = scope;
   job.is_running = false;

@@ -133,6 +133,8 @@ class ScreeningPipeline {
   void shed_job(ScreeningJob& job, ShedCause cause);
   ScreeningJob remove_job(ScreeningJob& job);
   void forget_session(std::uint64_t session_id);
+  // The session's next input replays its history.
+  void close_shared_connection(std::uint64_t session_id);
 
   // replica_requests.cpp: screeners, and what is sent to them.
   [[nodiscard]] ScreenerPool::Handlers make_pool_handlers(std::optional<std::size_t> shard_index);

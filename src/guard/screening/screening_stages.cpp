@@ -104,6 +104,9 @@ void ScreeningPipeline::handle_shared_result(ScreeningJob& job, const RunResult&
   evidence.follows_hit = shard.has_hit;
   const bool is_exact = evidence.is_attributed && !evidence.is_inexact;
   if (result.outcome() == HIT) record_hit(job, is_exact);
+  // A new program is the hit of an injection, so no input of its round may skip its isolated run.
+  if (result.outcome() == CLEAN && context_.filters.has_critical_call() && has_failed(job, result))
+    record_hit(job, /*is_exact=*/false);
   // A batch is split before its responsible frame is proven.
   job.scope.needs_fresh_replica =
       result.outcome() == HIT && evidence.is_attributed && !job.input.can_split;

@@ -11,6 +11,7 @@ namespace tocsin {
 namespace {
 
 constexpr std::size_t kMinPollingTaskCount = 8;
+constexpr std::size_t kMaxRecentTaskCount = 4;
 constexpr int kMaxPassCount = 32;
 // The extra scans that one sleep during a request is worth.
 constexpr int kProbeCount = 16;
@@ -46,12 +47,34 @@ void IdleScanner::start_pass(bool has_unanswered_input) {
   initial_cpu_time_ = read_cpu_time();
 }
 
+void IdleScanner::add_recent_task(int task_id) {
+  std::erase(recent_task_ids_, task_id);
+  if (recent_task_ids_.size() == kMaxRecentTaskCount)
+    recent_task_ids_.erase(recent_task_ids_.begin());
+  recent_task_ids_.push_back(task_id);
+}
+
+// Otherwise each scan during one request would first read the threads of all idle connections.
+bool IdleScanner::has_running_recent_task() {
+  const auto& tasks = sandbox_.get_tasks().get_tasks();
+  if (tasks.size() <= 2 * kMaxRecentTaskCount) return false;
+  for (; !recent_task_ids_.empty(); recent_task_ids_.pop_back()) {
+    const int task_id = recent_task_ids_.back();
+    const char state = tasks.contains(task_id) ? read_task_state(get_file(task_id, "stat")) : 'Z';
+    if (state == 'R' || state == 'D' || state == 't') return true;
+  }
+  return false;
+}
+
 bool IdleScanner::scan_tasks(int hop_count, bool has_unanswered_input) {
+  if (unscanned_task_ids_.empty() && has_running_recent_task()) return false;
   // A task could wake one that was already scanned and then block, but that takes CPU time.
   do {
     if (unscanned_task_ids_.empty()) start_pass(has_unanswered_input);
     for (; !unscanned_task_ids_.empty(); unscanned_task_ids_.pop_back()) {
-      if (!scan_task(unscanned_task_ids_.back())) return false;
+      if (scan_task(unscanned_task_ids_.back())) continue;
+      add_recent_task(unscanned_task_ids_.back());
+      return false;
     }
   } while (++pass_count_ <
                (blocked_tasks_.size() < kMinPollingTaskCount ? kMaxPassCount : hop_count) &&
@@ -180,7 +203,9 @@ bool IdleScanner::skip_sleeps() {
 
 ResumeMode IdleScanner::handle_event(const TaskEvent& event) {
   const auto interrupted = interrupted_stack_pointers_.extract(event.task_id);
+  if (event.kind != TaskEventKind::Interrupted) add_recent_task(event.task_id);
   if (event.is_termination()) {
+    std::erase(recent_task_ids_, event.task_id);
     task_files_.erase(event.task_id);
     std::erase(unscanned_task_ids_, event.task_id);
   } else if (interrupted && event.kind == TaskEventKind::Interrupted) {

@@ -83,6 +83,8 @@ class IdleScanner {
     return key.second % kPageBytes;
   }
 
+  void add_recent_task(int task_id);
+  [[nodiscard]] bool has_running_recent_task();
   [[nodiscard]] bool scan_task(int task_id);
   void start_pass(bool has_unanswered_input);
   // `name` must be a literal.
@@ -97,6 +99,7 @@ class IdleScanner {
   DormantTasks dormant_tasks_;
   std::map<int, std::map<std::string_view, FileDescriptor>> task_files_;
   std::vector<int> unscanned_task_ids_;  // Of the current pass.
+  std::vector<int> recent_task_ids_;     // They have had an event, or were found running.
   std::set<int> process_ids_;
   Duration initial_cpu_time_{};
   int pass_count_ = 0;

@@ -30,10 +30,12 @@ Result<FileDescriptor> combine_channels() {
 Result<> run_screener() {
   raise_descriptor_limit();
   maximize_oom_score();
-  set_thread_priority(CpuPriority::Background);
   TOCSIN_ASSIGN_OR_RETURN(spec, receive_replica_spec(kChannelDescriptor));
   TOCSIN_ASSIGN_OR_RETURN(settings,
                           receive_screener_settings(kChannelDescriptor, spec.settings.limits));
+  if (settings.is_secondary) set_thread_priority(CpuPriority::Background);
+  // One step wakes the screener and its replica several times, each for microseconds.
+  request_short_time_slice();
   spec.settings.limits.replay_cpu_limit = kLifetimeCpuLimit;
   // Otherwise each thread's first run maps an arena, which a restore must unmap again.
   set_variable(spec.environment, "MALLOC_ARENA_MAX=1");
