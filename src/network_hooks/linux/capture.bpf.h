@@ -24,28 +24,49 @@ struct {
   __type(value, struct SavedHead);
 } network_heads SEC(".maps");
 
-// The IDs of services with sampled input, at most one entry for each.
+// The IDs of services with sampled input or a crash, whose guards the loader notifies.
 struct {
   __uint(type, BPF_MAP_TYPE_RINGBUF);
   __uint(max_entries, 32 * kServiceIdLimit);
   __uint(pinning, LIBBPF_PIN_BY_NAME);
 } network_samples SEC(".maps");
 
-static __always_inline __u32 select_ring(const struct Service* service, __u32 ring_index) {
+static __always_inline int notify_guard(const struct Service* service) {
+  __u32 service_id = service->id;
+  return bpf_ringbuf_output(&network_samples, &service_id, sizeof service_id, 0) == 0;
+}
+
+static __noinline __u32 select_ring(const struct Service* service, __u32 ring_index) {
   const struct ServiceFault* fault = bpf_map_lookup_elem(&service_faults, &service->id);
   if (!fault) return ring_index;
+  struct ServiceControl* control = service->control;
   const __u64 fault_time_ns = fault->time_ns;
-  if (fault_time_ns <= service->control->policy.resume_time_ns ||
-      service->time_ns > fault_time_ns + TOCSIN_MAX_FREEZE_NS)
-    return ring_index;
-  service->control->counters.freeze_time_ns = fault_time_ns;
+  const __u64 resume_time_ns = control->policy.resume_time_ns;
+  if (fault_time_ns <= resume_time_ns) return ring_index;
+  if (fault->crash_time_ns <= resume_time_ns) {
+    if (service->time_ns > fault_time_ns + TOCSIN_MAX_FREEZE_NS) return ring_index;
+  } else if (control->counters.frozen_crash_time_ns <= resume_time_ns) {
+    control->counters.frozen_crash_time_ns = fault->crash_time_ns;
+    if (!notify_guard(service)) control->counters.frozen_crash_time_ns = 0;
+  }
+  control->counters.freeze_time_ns = fault_time_ns;
   return kSpareRing;
 }
 
-// The record's data is `length` bytes of `memory`, or else of the packet from `offset` on.
+enum DataSource { kPacketData, kKernelMemory, kUserMemory };
+
+static __always_inline long copy_record_data(void* destination, const struct CaptureRecord* header,
+                                             __u64 length, enum DataSource source_type,
+                                             const void* source) {
+  if (source_type == kKernelMemory) return bpf_probe_read_kernel(destination, length, source);
+  if (source_type == kUserMemory) return bpf_probe_read_user(destination, length, source);
+  return bpf_skb_load_bytes(source, header->data_position, destination, length);
+}
+
+// `source` is the address of the record's data, or the packet that has it at data_position.
 static __noinline void append_record(const struct Service* service, __u32 ring_index,
-                                     const struct CaptureRecord* header, struct __sk_buff* skb,
-                                     const void* memory) {
+                                     const struct CaptureRecord* header,
+                                     enum DataSource source_type, const void* source) {
   const __u64 length = header->length;
   const __u64 cursor = __sync_fetch_and_add(
       &service->control->counters.cursors[bound_index(ring_index, 4)], length << 32 | 1);
@@ -53,14 +74,17 @@ static __noinline void append_record(const struct Service* service, __u32 ring_i
   const __u32 main_block_count = service->attachment->main_block_count;
   const __u32 first_index = get_first_block_index(ring_index, main_block_count);
   const __u32 index_mask = count_ring_blocks(ring_index, main_block_count) - 1;
+  const __u32 epoch_record_count = (index_mask + 1) * (kBlockRecordCount / kRingEpochCount);
+  const __u32 epoch_bytes = (index_mask + 1) * (kBlockDataBytes / kRingEpochCount);
+  if (((number + 1) & (epoch_record_count - 1)) == 0 ||
+      (position ^ (position + (__u32)length)) >= epoch_bytes)
+    __sync_fetch_and_add(&service->control->ring_epoch, 1);
   __u32 block_index = first_index + (position / kBlockDataBytes & index_mask);
   struct CaptureBlock* block = bpf_map_lookup_elem(service->blocks, &block_index);
   if (!block) return;
   __u8* destination = &block->data[position % kBlockDataBytes];
   const __u64 bounded_length = bound_length(length, kMaxRecordBytes);
-  if (length > 0 &&
-      (memory ? bpf_probe_read_kernel(destination, bounded_length, memory)
-              : bpf_skb_load_bytes(skb, header->data_position, destination, bounded_length)))
+  if (length > 0 && copy_record_data(destination, header, bounded_length, source_type, source))
     return;
   block_index = first_index + (number / kBlockRecordCount & index_mask);
   block = bpf_map_lookup_elem(service->blocks, &block_index);
@@ -95,7 +119,7 @@ GLOBAL_FUNCTION int append_payload_part(struct __sk_buff* skb, __u32 attachment_
   const __u32 max_length = is_merged ? datagram_length : kMaxRecordBytes;
   record->length = remaining_length < max_length ? remaining_length : max_length;
   if (is_merged) record->initial_sequence = record->length;
-  append_record(&service, ring_index, record, skb, 0);
+  append_record(&service, ring_index, record, kPacketData, skb);
   record->data_position += max_length;
   if (!is_merged) record->sequence += max_length;
   return remaining_length <= max_length;
@@ -108,7 +132,7 @@ static __always_inline void append_payload(const struct Service* service, __u32 
   ring_index = select_ring(service, ring_index);
   if (length <= kMaxRecordBytes && (record->kind == kInputRecord || !skb->gso_size)) {
     record->length = length;
-    append_record(service, ring_index, record, skb, 0);
+    append_record(service, ring_index, record, kPacketData, skb);
     return;
   }
   const __u32 end_offset = record->data_position + length;
@@ -133,9 +157,7 @@ static __always_inline void count_input(const struct Service* service,
   __sync_fetch_and_add(&control->counters.input_bytes, packet->payload_length);
   if (!(record_flags & kSampledRecord) || !control->policy.awaits_sample) return;
   control->policy.awaits_sample = 0;
-  __u32 service_id = service->id;
-  if (bpf_ringbuf_output(&network_samples, &service_id, sizeof service_id, 0))
-    control->policy.awaits_sample = 1;
+  if (!notify_guard(service)) control->policy.awaits_sample = 1;
 }
 
 static __always_inline void capture_datagram(const struct Service* service, struct __sk_buff* skb,
@@ -158,6 +180,10 @@ static __always_inline __u32 read_initial_sequence(const volatile struct bpf_tcp
   return connection->rcv_nxt - (__u32)connection->bytes_received;
 }
 
+static __always_inline __u8 get_length_flag(__u64 received_bytes) {
+  return received_bytes >> 31 ? kLongStreamRecord : 0;
+}
+
 static __always_inline void anchor_connection(const struct Service* service,
                                               struct SocketState* state,
                                               const struct bpf_tcp_sock* connection) {
@@ -165,6 +191,7 @@ static __always_inline void anchor_connection(const struct Service* service,
   state->initial_sequence = read_initial_sequence(connection);
   state->reply_acknowledgement = state->initial_sequence - 1;
   state->send_next = connection->snd_una;
+  state->later_sequence = connection->rcv_nxt;
   state->record_flags = draw_sample(service, bpf_get_prandom_u32());
   state->saved_head_cursor = service->control->counters.cursors[kHeadRing];
   state->is_anchored = 1;
@@ -210,9 +237,8 @@ static __always_inline void save_head(struct bpf_sock* socket, const struct Capt
   head->is_full = head->is_tls && record->kind == kReplyRecord;
 }
 
-static __always_inline void restore_head(const struct Service* service, struct __sk_buff* skb,
-                                         struct bpf_sock* socket, struct SocketState* state,
-                                         struct CaptureRecord record) {
+static __always_inline void restore_head(const struct Service* service, void* socket,
+                                         struct SocketState* state, struct CaptureRecord* record) {
   const __u64 cursor = service->control->counters.cursors[kHeadRing];
   const __u32 block_count = count_ring_blocks(kHeadRing, service->attachment->main_block_count);
   if ((__u32)(cursor - state->saved_head_cursor) < block_count * kBlockRecordCount / 2 &&
@@ -223,9 +249,28 @@ static __always_inline void restore_head(const struct Service* service, struct _
   if (ring_index == kHeadRing) state->saved_head_cursor = cursor;
   const struct SavedHead* head = bpf_sk_storage_get(&network_heads, socket, 0, 0);
   if (!head || head->length > kSavedHeadBytes) return;
-  record.kind = kSavedHeadRecord;
-  record.length = head->length;
-  append_record(service, ring_index, &record, skb, head->bytes);
+  record->kind = kSavedHeadRecord;
+  record->length = head->length;
+  append_record(service, ring_index, record, kKernelMemory, head->bytes);
+  record->kind = kInputRecord;
+}
+
+// For new input. It changes the state at most once in an epoch. See read_capture.bpf.h.
+static __always_inline void update_unread_epoch(const struct Service* service,
+                                                struct bpf_sock* socket,
+                                                struct SocketState* state) {
+  const __u32 epoch = service->control->ring_epoch;
+  if (state->unread_epoch == epoch) return;
+  const struct tcp_sock* connection = bpf_skc_to_tcp_sock(socket);
+  if (!connection) return;
+  // For a listener both are 0. The socket that this input creates gets a copy of its state.
+  const __u32 read_sequence = connection->copied_seq, end_sequence = connection->rcv_nxt;
+  if (read_sequence != end_sequence && (__s32)(read_sequence - state->later_sequence) < 0) return;
+  const __u32 unread_epoch = read_sequence == end_sequence ? epoch : state->later_epoch;
+  if (state->unread_epoch != unread_epoch) state->unread_epoch = unread_epoch;
+  if (state->later_epoch == epoch) return;
+  state->later_epoch = epoch;
+  state->later_sequence = end_sequence;
 }
 
 static __always_inline void capture_close(const struct Service* service, struct __sk_buff* skb,
@@ -235,7 +280,7 @@ static __always_inline void capture_close(const struct Service* service, struct 
   state->is_close_recorded = 1;
   struct CaptureRecord record = make_record(service, packet, kCloseRecord);
   record.initial_sequence = state->initial_sequence;
-  append_record(service, select_ring(service, kHeadRing), &record, skb, 0);
+  append_record(service, select_ring(service, kHeadRing), &record, kPacketData, skb);
 }
 
 static __always_inline void capture_segment(const struct Service* service, struct __sk_buff* skb,
@@ -251,10 +296,10 @@ static __always_inline void capture_segment(const struct Service* service, struc
     const __s32 new_bytes = packet->sequence + packet->payload_length - connection->rcv_nxt;
     if (!packet->payload_length || new_bytes <= 0 || new_bytes > kMaxWindowBytes) return;
     record.initial_sequence = state->initial_sequence;
-    record.flags = state->record_flags;
-    count_input(service, packet, record.flags);
-    restore_head(service, skb, socket, state, record);
     const __u64 received_bytes = connection->bytes_received;
+    record.flags = state->record_flags | get_length_flag(received_bytes);
+    count_input(service, packet, record.flags);
+    restore_head(service, socket, state, &record);
     if (received_bytes < kSavedHeadBytes) save_head(socket, &record, skb, packet->payload_length);
     if (received_bytes + new_bytes > kSessionHeadBytes) ring_index = kMainRing;
   } else {
@@ -262,7 +307,7 @@ static __always_inline void capture_segment(const struct Service* service, struc
     if (packet->tcp_flags & kTcpSyn) {
       record.kind = kOpenRecord;
       if (policy->has_filters || policy->screens_without_lease)
-        append_record(service, select_ring(service, kMainRing), &record, skb, 0);
+        append_record(service, select_ring(service, kMainRing), &record, kPacketData, skb);
       record.kind = kInputRecord;
       ++record.sequence;  // Data follows with TCP Fast Open.
     }
@@ -271,6 +316,7 @@ static __always_inline void capture_segment(const struct Service* service, struc
     record.flags = kUnanchoredRecord | draw_sample(service, bpf_get_prandom_u32());
     count_input(service, packet, record.flags);
   }
+  update_unread_epoch(service, socket, state);
   append_payload(service, ring_index, &record, skb, packet->payload_length);
 }
 
@@ -293,14 +339,15 @@ static __always_inline void capture_reply(const struct Service* service, struct 
   struct CaptureRecord record = make_record(service, packet, kReplyRecord);
   record.sequence = packet->acknowledgement;
   record.initial_sequence = state->initial_sequence;
-  record.flags = state->record_flags;
+  const __u64 received_bytes = connection->bytes_received;
+  record.flags = state->record_flags | get_length_flag(received_bytes);
   record.length = packet->payload_length < kReplyPrefixBytes - reply_offset
                       ? packet->payload_length
                       : kReplyPrefixBytes - reply_offset;
-  const __u64 received_bytes = connection->bytes_received;
   if (received_bytes < kSavedHeadBytes || connection->bytes_acked == 0)
     save_head(socket, &record, skb, record.length);
   const int is_head =
       received_bytes <= kSessionHeadBytes && connection->bytes_acked <= kSessionHeadBytes;
-  append_record(service, select_ring(service, is_head ? kHeadRing : kMainRing), &record, skb, 0);
+  append_record(service, select_ring(service, is_head ? kHeadRing : kMainRing), &record,
+                kPacketData, skb);
 }

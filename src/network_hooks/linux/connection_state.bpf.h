@@ -3,15 +3,6 @@
 
 #include "network_hooks/linux/service_lookup.bpf.h"
 
-#pragma clang attribute push(__attribute__((preserve_access_index)), apply_to = record)
-struct tcp_options_received {
-  __u32 ts_recent;
-};
-struct tcp_sock {
-  struct tcp_options_received rx_opt;
-};
-#pragma clang attribute pop
-
 enum { kMaxSequenceDistance = 0x7fffffff };
 
 static __always_inline void describe_acknowledgements(struct bpf_sock* socket,

@@ -85,6 +85,11 @@ struct SocketState {
   __u8 has_several_addresses;  // Within one family of input_addresses.
   __u32 initial_sequence;
   __u64 saved_head_cursor;  // That of kHeadRing when the first messages were last appended to it.
+  // TCP: no unread input has arrived before that value of ServiceControl::ring_epoch, and none from
+  // later_sequence on before later_epoch.
+  __u32 unread_epoch;
+  __u32 later_epoch;
+  __u32 later_sequence;
   __u32 input_addresses[2][4];  // UDP: the destination of the latest input over IPv6 and IPv4.
   // Each reply writes the rest, often on another CPU than the one that receives input, so it is in
   // another cache line.

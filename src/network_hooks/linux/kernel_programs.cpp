@@ -131,6 +131,23 @@ Result<> KernelPrograms::attach_programs() {
     }
     links_.push_back(std::move(link));
   }
+  return attach_read_programs();
+}
+
+// The link of a tracepoint cannot be updated, so a new one replaces its pin.
+Result<> KernelPrograms::attach_read_programs() const {
+  const std::uint32_t index = 0;
+  const int handler = bpf_program__fd(skeleton_->progs.capture_read);
+  const bpf_program* program = skeleton_->progs.check_read;
+  const Path path =
+      get_layout_directory(pin_directory_) / kLinkDirectory / bpf_program__name(program);
+  const FileDescriptor link(bpf_raw_tracepoint_open(nullptr, bpf_program__fd(program)));
+  std::error_code error;
+  if (link.is_valid()) filesystem::remove(path, error);
+  if (!link.is_valid() || bpf_obj_pin(link.get(), path.c_str()) != 0 ||
+      bpf_map_update_elem(bpf_map__fd(skeleton_->maps.read_handlers), &index, &handler, BPF_ANY) !=
+          0)
+    return make_system_error("cannot attach to hook={}", bpf_program__section_name(program));
   return {};
 }
 

@@ -60,6 +60,7 @@ class KernelPrograms {
 
   [[nodiscard]] static Result<Skeleton> open_skeleton(const Path& pin_directory);
   [[nodiscard]] Result<> attach_programs();
+  [[nodiscard]] Result<> attach_read_programs() const;
   [[nodiscard]] bool is_attached(std::uint32_t attachment_id) const;
   [[nodiscard]] Path get_memory_path(std::uint32_t service_id) const;
   void remove_reservations(std::uint32_t service_id, std::span<const SelectorKey> kept_keys) const;

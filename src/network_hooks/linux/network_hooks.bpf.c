@@ -8,6 +8,7 @@
 #include "network_hooks/linux/capture.bpf.h"
 #include "network_hooks/linux/connection_state.bpf.h"
 #include "network_hooks/linux/packet_owner.bpf.h"
+#include "network_hooks/linux/read_capture.bpf.h"
 #include "network_hooks/linux/selector_updates.bpf.h"
 #include "network_hooks/linux/waiting_input.bpf.h"
 

@@ -21,10 +21,13 @@ struct in6_addr {
   __u32 words[4];
 };
 struct sock_common {
+  __u32 skc_daddr;
   __u32 skc_rcv_saddr;
+  __u16 skc_dport;
   __u16 skc_num;
   __u16 skc_family;
   __u8 skc_state;
+  struct in6_addr skc_v6_daddr;
   struct in6_addr skc_v6_rcv_saddr;
   possible_net_t skc_net;
   __u8 skc_ipv6only : 1;
@@ -46,6 +49,19 @@ struct sk_buff {
 };
 struct rtable {
   unsigned int rt_flags;
+};
+struct tcp_options_received {
+  __u32 ts_recent;
+};
+struct inet_connection_sock {
+  const struct tcp_ulp_ops* icsk_ulp_ops;
+};
+struct tcp_sock {
+  struct inet_connection_sock inet_conn;
+  struct tcp_options_received rx_opt;
+  __u32 rcv_nxt;
+  __u32 copied_seq;
+  __u64 bytes_received;
 };
 struct tcp_request_sock {
   __u32 rcv_isn;

@@ -22,9 +22,11 @@ enum {
   kPacketTailBytes = 44,    // The longest IPv6 packet has that many more.
   kPacketTailCount = 1024,
   kReceiverCookieCount = 256,
+  kRingEpochCount = 8,  // See ServiceControl::ring_epoch.
 };
 
-// After a fault, records go to kSpareRing for this long, unless the guard copies the others sooner.
+// After a fault, records go to kSpareRing until the guard has copied the others. For a fault that
+// is no crash they do so at most this long.
 #define TOCSIN_MAX_FREEZE_NS 2000000000ULL
 // After a crash, new connections wait at most this long for a listener.
 #define TOCSIN_MAX_RESTART_NS 30000000000ULL
@@ -47,6 +49,8 @@ enum RecordFlag {
   kSampledRecord = 1,  // The session is drawn for shadow replay.
   // The segment came with the handshake, before the socket existed. initial_sequence is a guess.
   kUnanchoredRecord = 2,
+  kRepeatedRecord = 4,    // The service has read input whose first record was about to be lost.
+  kLongStreamRecord = 8,  // The connection has received 2 GiB, so its offsets may have wrapped.
 };
 
 struct CaptureRecord {
@@ -146,6 +150,7 @@ struct ServiceCounters {
   __u64 uncaptured_packet_count;
   __u64 packet_tail_count;
   __u64 freeze_time_ns;          // Of the latest fault that has sent a record to kSpareRing.
+  __u64 frozen_crash_time_ns;    // Of the latest crash that has begun such a freeze.
   __u64 crash_time_ns;           // Of the latest crash that has held a connection.
   __u64 server_failure_time_ns;  // At that time, of the server itself, or 0.
   __u64 start_time_ns;           // Of the latest start that has held input.
@@ -165,6 +170,9 @@ struct ServiceControl {
   // pass at once, and overflow their socket.
   __u32 queues_all_input;
   struct AcceptLimits accept_limits;
+  // The kernel increments it whenever a ring has advanced by one of kRingEpochCount equal parts of
+  // its records or its data. Unlike the cursors it is in a cache line that rarely changes.
+  __u32 ring_epoch;
   struct ServiceCounters counters __attribute__((aligned(128)));
   struct BypassTable bypass __attribute__((aligned(128)));
   // While the guard releases held datagrams, this many new ones are queued behind them, until that

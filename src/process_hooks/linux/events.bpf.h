@@ -10,7 +10,7 @@
 
 enum { SYS_mmap = 9, SYS_execve = 59, SYS_execveat = 322 };
 enum { PROT_EXEC = 4, MAP_ANONYMOUS = 0x20 };
-enum { kMaxPidNamespaceLevel = 8, kMemberCgroupCount = 1024 };
+enum { kMaxPidNamespaceLevel = 8 };
 
 struct EventRing {
   __uint(type, BPF_MAP_TYPE_RINGBUF);
@@ -23,20 +23,6 @@ struct {
   __type(key, __u32);
   __array(values, struct EventRing);
 } event_rings SEC(".maps");
-
-// The IDs of cgroups that find_current_service has found in a service, by their lowest bits.
-static __u64 member_cgroup_ids[kMemberCgroupCount];
-
-// The first test of a program that runs at every system call. For a service it costs no hash
-// look-up. It can stay true after a detachment, so only find_current_service permits an action.
-static __always_inline bool may_be_in_service(void) {
-  const __u64 cgroup_id = bpf_get_current_cgroup_id();
-  __u64* const entry = &member_cgroup_ids[cgroup_id % kMemberCgroupCount];
-  if (*entry == cgroup_id) return true;
-  if (!find_innermost_service(cgroup_id)) return false;
-  *entry = cgroup_id;
-  return true;
-}
 
 // Returns the ID of the task's process in the PID namespace of the service's observer, or 0.
 static __noinline __u32 get_process_id(__u32 service_id, const struct task_struct* task) {

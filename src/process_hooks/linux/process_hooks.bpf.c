@@ -1,6 +1,7 @@
 // Follows the services' cgroups, and reports the crashes, execs and listeners of their tasks. No
 // program changes a task, and none records anything about a task outside those cgroups.
 #include "process_hooks/linux/effect_events.bpf.h"
+#include "process_hooks/linux/read_calls.bpf.h"
 #include "process_hooks/linux/service_starts.bpf.h"
 // libbpf's headers need the kernel's.
 #include <bpf/bpf_tracing.h>
@@ -344,6 +345,7 @@ SEC("tp_btf/sys_exit")
 int BPF_PROG(observe_call, const struct pt_regs* registers, long result) {
   if (!may_be_in_service()) return 0;
   const int number = registers->orig_rax;
+  if (is_read_call(number)) bpf_tail_call(ctx, &read_handlers, 0);
   const __u64 arguments[] = {registers->rdi, registers->rsi, registers->rdx, registers->r10};
   if (number == SYS_execve || number == SYS_execveat) {
     const __u64* const rest = number == SYS_execve ? arguments : arguments + 1;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <linux/bpf.h>
+#include <stdbool.h>
 
 #include "process_hooks/linux/kernel_abi.h"
 // libbpf's headers need the kernel's.
@@ -41,3 +42,19 @@ static __always_inline __u32 find_innermost_service(__u64 own_cgroup_id) {
 
 // Every program on a global hook calls this or may_be_in_service first.
 static __always_inline __u32 find_current_service(void) { return find_innermost_service(0); }
+
+enum { kMemberCgroupCount = 1024 };
+
+// The IDs of cgroups that find_current_service has found in a service, by their lowest bits.
+static __u64 member_cgroup_ids[kMemberCgroupCount];
+
+// The first test of a program that runs at every system call. For a service it costs no hash
+// look-up. It can stay true after a detachment, so only find_current_service permits an action.
+static __always_inline bool may_be_in_service(void) {
+  const __u64 cgroup_id = bpf_get_current_cgroup_id();
+  __u64* const entry = &member_cgroup_ids[cgroup_id % kMemberCgroupCount];
+  if (*entry == cgroup_id) return true;
+  if (!find_innermost_service(cgroup_id)) return false;
+  *entry = cgroup_id;
+  return true;
+}

@@ -259,6 +259,33 @@ RC_GTEST_PROP(SessionAssembly, rebuilds_the_stream_and_marks_each_gap,
   RC_ASSERT(is_rebuilt == is_captured);
 }
 
+RC_GTEST_PROP(SessionAssembly, keeps_the_order_of_input_beyond_2_gib, (std::uint32_t seed)) {
+  Generator generator(seed);
+  const std::uint32_t initial_sequence = generator();
+  Bytes expected = "login";
+  std::vector<CapturedRecord> records = {
+      {{.time_ns = 1, .sequence = initial_sequence, .initial_sequence = initial_sequence},
+       expected}};
+  std::uint64_t offset = ((2 + generator() % 12) << 30) - 100;
+  for (int count = 0; count < 20; ++count, offset += 10) {
+    records.push_back({{.time_ns = 1 + records.size(),
+                        .sequence = std::uint32_t(initial_sequence + offset),
+                        .initial_sequence = initial_sequence,
+                        .flags = std::uint8_t(offset >> 31 != 0 ? kLongStreamRecord : 0)},
+                       generate_bytes(generator, 10)});
+    expected += records.back().data;
+  }
+  const std::vector<CapturedSession> sessions = assemble_sessions(records);
+  RC_ASSERT(sessions.size() == 1U);
+  const std::vector<SessionEvent>& events = sessions[0].events;
+  Bytes input;
+  for (const SessionEvent& event : events) input += event.bytes;
+  RC_ASSERT(input == expected);
+  RC_ASSERT(std::ranges::count(events, SessionEvent::Type::Gap, &SessionEvent::type) == 1);
+  RC_ASSERT(find_stream_offset(sessions[0], initial_sequence + offset) ==
+            events.back().offset + 10);
+}
+
 // A receiver that may discard any segment, behind a ScreenedStream.
 struct ReceiverModel {
   // Returns false after a conflict.

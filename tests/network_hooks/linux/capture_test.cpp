@@ -1,12 +1,15 @@
 #include <fmt/format.h>
 #include <netinet/udp.h>
+#include <sys/uio.h>
 
 #include "tests/network_hooks/linux/kernel_fixture.h"
 
 namespace tocsin {
 namespace {
 
+using testing::Contains;
 using testing::ElementsAre;
+using testing::Field;
 
 class KernelCapture : public KernelFixture {
  protected:
@@ -125,16 +128,113 @@ TEST_F(KernelCapture, keeps_the_input_before_a_fault_while_traffic_continues) {
   start_attached_service();
   open_connection().exchange_messages("TRIGGER\n");
   crash_process();
-  const TimePoint crash_time = get_current_time();
   open_short_connections();
   open_connection().exchange_messages("later\n");
-  const bool is_frozen = get_current_time() < crash_time + std::chrono::milliseconds(1500);
-  if (!is_frozen) GTEST_SKIP() << "the machine was too slow for the freeze period";
   EXPECT_THAT(find_session("TRIGGER\n").messages, ElementsAre("TRIGGER\n"));
   EXPECT_THAT(find_session("later\n").messages, ElementsAre("later\n"));
   // The first query has ended the freeze, and kept a copy.
   open_short_connections();
   EXPECT_THAT(find_session("TRIGGER\n").messages, ElementsAre("TRIGGER\n"));
+}
+
+TEST_F(KernelCapture, keeps_the_input_before_each_crash_until_a_late_query) {
+  attachment_.capture_bytes = 128 << 10;
+  settings_.mode = GuardMode::Observe;
+  start_attached_service();
+  const CaptureRings rings = map_service_memory();
+  for (const char* request : {"first\n", "second\n"}) {
+    open_connection().exchange_messages(request);
+    crash_process();
+    const __u64 crash_time_ns = to_kernel_time(get_current_time());
+    open_connection().exchange_messages();
+    ASSERT_TRUE(wait_until(
+        [&] { return load_shared(rings.get_control().policy.resume_time_ns) > crash_time_ns; }));
+    open_short_connections();
+  }
+  const std::vector<ObservedSession> sessions = get_recent_sessions();
+  for (const char* request : {"first\n", "second\n"})
+    EXPECT_THAT(sessions, Contains(Field(&ObservedSession::messages, ElementsAre(request))));
+}
+
+TEST_F(KernelCapture, keeps_the_input_before_a_crash_while_the_guard_stalls) {
+  attachment_.capture_bytes = 128 << 10;
+  settings_.mode = GuardMode::Observe;
+  start_attached_service();
+  pause_guard();
+  open_connection().exchange_messages("TRIGGER\n");
+  crash_process();
+  const TimePoint end_time = get_current_time() + Duration(TOCSIN_MAX_FREEZE_NS);
+  ASSERT_TRUE(wait_until([&] { return get_current_time() > end_time; }));
+  open_short_connections();
+  resume_guard();
+  EXPECT_THAT(find_session("TRIGGER\n").messages, ElementsAre("TRIGGER\n"));
+}
+
+// Each reads from the descriptor into the buffers, or into the first one.
+using ReadFunction = ssize_t (*)(int, std::span<iovec>);
+constexpr std::array<ReadFunction, 4> kReadFunctions = {
+    [](int socket, std::span<iovec> parts) {
+      return read(socket, parts[0].iov_base, parts[0].iov_len);
+    },
+    [](int socket, std::span<iovec> parts) {
+      return recv(socket, parts[0].iov_base, parts[0].iov_len, 0);
+    },
+    [](int socket, std::span<iovec> parts) {
+      return readv(socket, parts.data(), static_cast<int>(parts.size()));
+    },
+    [](int socket, std::span<iovec> parts) {
+      msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
+      return recvmsg(socket, &message, 0);
+    }};
+
+class KernelReadCapture : public KernelCapture, public testing::WithParamInterface<const char*> {};
+INSTANTIATE_TEST_SUITE_P(Families, KernelReadCapture, testing::Values("127.0.0.1", "::1"));
+
+TEST_P(KernelReadCapture, keeps_input_and_its_login_until_the_service_reads_it) {
+  attachment_.capture_bytes = 256 << 10;
+  settings_.listen.address = GetParam();
+  start_attached_service();
+  for (std::size_t index = 0; index < kReadFunctions.size(); ++index) {
+    TestConnection connection = open_connection();
+    const Bytes login = fmt::format("login {}\n", index);
+    const Bytes request = generate_text(20000);
+    connection.exchange_messages(login, "welcome\n");
+    connection.client.send_bytes(request);
+    send_bulk_input();
+    open_short_connections();
+    Bytes first(10000, '\0');
+    Bytes second(10000, '\0');
+    std::array<iovec, 3> parts = {
+        {{first.data(), first.size()}, {}, {second.data(), second.size()}}};
+    const std::size_t read_bytes = run_in_cgroup(attachment_.cgroup_directory, [&] {
+      const int socket = connection.service.get_descriptor();
+      ssize_t length = recv(socket, second.data(), second.size(), MSG_PEEK);
+      EXPECT_GT(length, 0);
+      for (length = 0; length < std::ssize(request) && wait_until_readable(socket, kTestTimeout);)
+        length += kReadFunctions.at(index)(socket, parts);
+      return length;
+    });
+    ASSERT_EQ(read_bytes, request.size());
+    const std::vector<ObservedSession> sessions = get_recent_sessions();
+    EXPECT_EQ(fmt::to_string(fmt::join(sessions.at(0).messages, "")), login + request) << index;
+    EXPECT_EQ(sessions.at(0).replies.at(0), "welcome\n");
+    EXPECT_FALSE(sessions.at(0).is_truncated);
+  }
+}
+
+TEST_F(KernelCapture, records_input_once_if_the_service_reads_it_in_time) {
+  start_attached_service();
+  TestConnection connection = open_connection();
+  run_in_cgroup(attachment_.cgroup_directory, [&] {
+    for (int count = 0; count < 1000; ++count) connection.exchange_messages(Bytes(4000, 'x'));
+    return true;
+  });
+  const CaptureRings rings = map_service_memory();
+  std::vector<CapturedRecord> records;
+  rings.copy_records(
+      rings.get_oldest_cursors(rings.get_cursors()), rings.get_cursors(),
+      [](const CaptureRecord& header) { return (header.flags & kRepeatedRecord) != 0; }, records);
+  EXPECT_EQ(records.size(), 0U);
 }
 
 TEST_F(KernelCapture, reports_both_versions_of_a_segment_that_tcp_discards) {

@@ -99,7 +99,10 @@ void CaptureInspector::follow_capture() {
   std::vector<CapturedRecord> records;
   if (!rings_.copy_records(
           std::exchange(cursors_, end), end,
-          [](const CaptureRecord& header) { return header.kind != kSavedHeadRecord; }, records))
+          [](const CaptureRecord& header) {
+            return header.kind != kSavedHeadRecord && (header.flags & kRepeatedRecord) == 0;
+          },
+          records))
     sessions_.clear();
   sort_records(records);
   for (const CapturedRecord& record : records) handle_record(record);

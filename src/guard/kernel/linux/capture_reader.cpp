@@ -15,6 +15,14 @@ namespace {
 
 // The detector asks again after a crash handler has run, and when a search fails.
 constexpr Duration kCopyLifetime = std::chrono::seconds(5);
+constexpr Duration kExpiryCheckInterval = std::chrono::seconds(1);
+// Without a query for this long after a crash, the guard ends the freeze itself, so that the rings
+// are ready for the next one.
+constexpr Duration kMaxQueryDelay = std::chrono::milliseconds(500);
+constexpr Duration kUnqueriedCopyLifetime = std::chrono::hours(1);
+constexpr std::size_t kMaxCrashCopyCount = 3;
+// Of each such copy, in addition to the others that a query returns.
+constexpr std::size_t kMaxCrashInputBytes = std::size_t{2} << 20;
 // A sample includes the reply, and the rest of a request in several packets.
 constexpr Duration kSampleDelay = std::chrono::milliseconds(20);
 // From a record's time until it is visible.
@@ -105,10 +113,20 @@ CaptureReader::CaptureReader(ServiceContext& service, const PortTable& ports, Ca
       ports_(ports),
       rings_(std::move(rings)),
       tls_secrets_(tls_secrets),
+      crash_timer_(service.resources.loop,
+                   [this] {
+                     if (is_frozen_by_crash()) retain_records();
+                   }),
       expiry_timer_(service.resources.loop, [this] { discard_expired_copies(); }),
       sample_timer_(service.resources.loop, [this] { send_samples(); }),
       sampled_time_(get_current_time()) {
   store_shared(rings_.get_control().policy.awaits_sample, 1);
+  if (is_frozen_by_crash()) crash_timer_.start(kMaxQueryDelay);
+}
+
+bool CaptureReader::is_frozen_by_crash() const {
+  const ServiceControl& control = rings_.get_control();
+  return load_shared(control.counters.frozen_crash_time_ns) > control.policy.resume_time_ns;
 }
 
 std::vector<CapturedRecord> CaptureReader::copy_records(const RecordPredicate& is_selected) const {
@@ -134,6 +152,10 @@ const std::vector<CapturedRecord>& CaptureReader::retain_records() {
                     copy_records([](const CaptureRecord&) { return true; })};
   const bool is_frozen =
       load_shared(control.counters.freeze_time_ns) > control.policy.resume_time_ns;
+  if (is_frozen_by_crash() && load_shared(control.counters.frozen_crash_time_ns) <=
+                                  to_kernel_time(current_time - kMaxQueryDelay))
+    retain_crash_records(copy.records);
+  crash_timer_.cancel();
   store_shared(control.policy.resume_time_ns, current_time.time_since_epoch().count());
   expiry_timer_.start_if_idle(kCopyLifetime);
   if (!is_frozen) return (other_copy_ = std::move(copy)).records;
@@ -141,17 +163,57 @@ const std::vector<CapturedRecord>& CaptureReader::retain_records() {
   return frozen_copy_.records;
 }
 
+void CaptureReader::retain_crash_records(std::span<const CapturedRecord> records) {
+  const TimePoint crash_time{Duration(load_shared(rings_.get_control().counters.freeze_time_ns))};
+  const auto end = std::ranges::upper_bound(records, crash_time, {}, &CapturedRecord::get_time);
+  // The first crashes and the latest one remain.
+  if (crash_copies_.size() == kMaxCrashCopyCount) crash_copies_.pop_back();
+  crash_copies_.push_back(
+      {{get_current_time() + kUnqueriedCopyLifetime, {records.begin(), end}}, crash_time});
+}
+
+void CaptureReader::mark_crashes_queried() {
+  for (CrashCopy& copy : crash_copies_) {
+    if (!std::exchange(copy.is_queried, true))
+      copy.expiry_time = get_current_time() + kCopyLifetime;
+  }
+}
+
 std::vector<ObservedSession> CaptureReader::get_recent_sessions() {
   std::vector<CapturedRecord> records = frozen_copy_.records;
   merge_records(other_copy_.records, records);
   merge_records(retain_records(), records);
-  return query_records(
-      records, [](const SessionLog& log) { return log.get_recent_sessions(get_current_time()); });
+  mark_crashes_queried();
+  std::vector<ObservedSession> sessions;
+  for (const CrashCopy& copy : crash_copies_) {
+    std::size_t byte_count = 0;
+    for (ObservedSession& session : query_records(copy.records, [&](const SessionLog& log) {
+           return log.get_recent_sessions(copy.crash_time);
+         })) {
+      if (byte_count > kMaxCrashInputBytes) break;
+      byte_count += count_session_bytes(session.messages) + count_session_bytes(session.replies);
+      sessions.push_back(std::move(session));
+    }
+  }
+  std::ranges::move(query_records(records,
+                                  [](const SessionLog& log) {
+                                    return log.get_recent_sessions(get_current_time());
+                                  }),
+                    std::back_inserter(sessions));
+  return sessions;
 }
 
 std::vector<ObservedSession> CaptureReader::get_suspect_sessions(std::span<const Bytes> hints) {
-  return query_records(select_suspect_records(retain_records(), hints), [&](const SessionLog& log) {
-    return log.get_suspect_sessions(hints, get_current_time());
+  std::span<const CapturedRecord> records = retain_records();
+  TimePoint event_time = get_current_time();
+  if (const auto copy = std::ranges::find(crash_copies_, false, &CrashCopy::is_queried);
+      copy != crash_copies_.end()) {
+    records = copy->records;
+    event_time = copy->crash_time;
+  }
+  mark_crashes_queried();
+  return query_records(select_suspect_records(records, hints), [&](const SessionLog& log) {
+    return log.get_suspect_sessions(hints, event_time);
   });
 }
 
@@ -174,11 +236,14 @@ void CaptureReader::discard_expired_copies() {
   const TimePoint current_time = get_current_time();
   for (RetainedCopy* copy : {&frozen_copy_, &other_copy_}) {
     if (copy->expiry_time <= current_time) *copy = {};
-    if (!copy->records.empty()) expiry_timer_.start(copy->expiry_time - current_time);
   }
+  std::erase_if(crash_copies_, [&](const auto& copy) { return copy.expiry_time <= current_time; });
+  if (!frozen_copy_.records.empty() || !other_copy_.records.empty() || !crash_copies_.empty())
+    expiry_timer_.start(kExpiryCheckInterval);
 }
 
 void CaptureReader::handle_sample_notification() {
+  if (is_frozen_by_crash()) crash_timer_.start_if_idle(kMaxQueryDelay);
   sample_timer_.start_if_idle(std::max(kSampleDelay, next_sample_time_ - get_current_time()));
 }
 

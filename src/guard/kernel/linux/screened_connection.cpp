@@ -32,7 +32,9 @@ ScreenedConnection::ScreenedConnection(ServiceContext& service, RelayClient& rel
 
 void ScreenedConnection::add_history(const CapturedSession* session) {
   const std::uint32_t initial_sequence = adopted_socket_.initial_sequence;
-  const std::int64_t received_bytes = adopted_socket_.receive_next - initial_sequence;
+  const std::int64_t received_bytes =
+      session ? find_stream_offset(*session, adopted_socket_.receive_next)
+              : adopted_socket_.receive_next - initial_sequence;
   std::vector<SessionEvent> history;
   std::int64_t history_end = 0;
   for (const SessionEvent& event : session ? std::span(session->events) : std::span(history)) {

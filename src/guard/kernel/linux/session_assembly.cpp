@@ -13,6 +13,8 @@ using Type = SessionEvent::Type;
 
 // Of a segment that arrives with the handshake.
 constexpr std::uint32_t kMaxUnanchoredOffset = 1 << 20;
+// Records with kLongStreamRecord are near an offset from this one on, far behind the stream's head.
+constexpr std::uint32_t kMinLongStreamOffset = 1 << 30;
 
 struct RecordGroup {
   CapturedSession session;
@@ -30,6 +32,11 @@ struct ConnectionMessages {
   std::vector<Message> inputs;
   std::vector<Message> replies;
 };
+
+// Returns the offset nearest to known_offset that equals wrapped_offset modulo 2^32.
+std::int64_t unwrap_offset(std::uint32_t wrapped_offset, std::int64_t known_offset) {
+  return known_offset + static_cast<std::int32_t>(wrapped_offset - known_offset);
+}
 
 // Going back in time, a connection's own records come before the segments of its handshake.
 std::list<RecordGroup> group_records(std::span<const CapturedRecord> records) {
@@ -90,10 +97,16 @@ ConnectionMessages parse_saved_head(const CapturedRecord& record, TimePoint time
 ConnectionMessages list_messages(const RecordGroup& group) {
   ConnectionMessages messages;
   const CapturedRecord* saved_head = nullptr;
+  std::optional<std::int64_t> long_stream_offset;
   for (const CapturedRecord* record : group.records) {
     const auto& [header, data] = *record;
-    const Message message{header.sequence - group.session.initial_sequence, data,
-                          record->get_time()};
+    const std::uint32_t offset = header.sequence - group.session.initial_sequence;
+    Message message{offset, data, record->get_time()};
+    if ((header.flags & kLongStreamRecord) != 0 && header.kind != kSavedHeadRecord) {
+      message.offset = unwrap_offset(
+          offset, long_stream_offset.value_or(kMinLongStreamOffset + (std::int64_t{1} << 31)));
+      long_stream_offset = message.offset;
+    }
     if (header.kind == kInputRecord) messages.inputs.push_back(message);
     if (header.kind == kReplyRecord) messages.replies.push_back(message);
     if (header.kind == kSavedHeadRecord) saved_head = record;
@@ -165,6 +178,14 @@ std::vector<CapturedSession> assemble_sessions(std::span<const CapturedRecord> r
     sessions.emplace_back(group.session).events = list_stream_events(first_version, replies);
   }
   return sessions;
+}
+
+std::int64_t find_stream_offset(const CapturedSession& session, std::uint32_t sequence) {
+  const std::uint32_t offset = sequence - session.initial_sequence;
+  std::int64_t last_offset = 0;
+  for (const SessionEvent& event : session.events)
+    last_offset = std::max(last_offset, event.offset);
+  return last_offset < kMinLongStreamOffset ? offset : unwrap_offset(offset, last_offset);
 }
 
 void record_events(std::span<const SessionEvent> events, SessionInspector& inspector) {

@@ -15,7 +15,7 @@ struct SessionEvent {
   Type type = Type::Input;
   Bytes bytes;
   TimePoint time;
-  std::int64_t offset = 0;  // Of TCP input in its stream.
+  std::int64_t offset = 0;  // Of TCP input in its stream. A gap may omit a multiple of 4 GiB.
 };
 
 // One TCP connection or UDP flow, in the order of its stream.
@@ -36,6 +36,10 @@ struct CapturedSession {
 // whose segments conflict appears twice: with the last version of each byte, then with the first.
 [[nodiscard]] std::vector<CapturedSession> assemble_sessions(
     std::span<const CapturedRecord> records);
+
+// Returns the SessionEvent::offset of a recent sequence number of the session.
+[[nodiscard]] std::int64_t find_stream_offset(const CapturedSession& session,
+                                              std::uint32_t sequence);
 
 // Appends the events to the inspector's session. After a gap, input resumes at the next request if
 // a reply shows where that starts.
