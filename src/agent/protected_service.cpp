@@ -88,6 +88,10 @@ Result<> ProtectedService::connect_live_service(const Config& host_config) {
   if (!settings.command.empty() || is_windows_service)
     settings.lock_directory =
         (host_config.data_directory / "services" / (config_.name + ".lock")).string();
+  if (config_.guard.data_path == DataPath::Kernel &&
+      crash_marker_.emplace(host_config.data_directory / "services" / (config_.name + ".crash"))
+          .is_set())
+    report_crash(std::nullopt);
   const LiveServiceHandlers handlers{
       .on_ready = [this](RunningService service) { handle_ready(std::move(service)); },
       .on_crash = [this](const ServiceCrash& crash) { handle_crash(crash); },
@@ -197,15 +201,13 @@ void ProtectedService::open_pending_backend() {
   stop_reason_.clear();
   is_partially_stopped_ = false;
   checked_start_time_ = service.start_time;
-  has_early_crash_ = false;
   context_.guard.set_backend(config_.name, service.backend, service.build_flag, service.routes);
+  report_early_events();
   send_checked_start();
   catalog_.get_live_enforcement().set_backend_open(true);
   context_.events.write_event("service_started", {{"service", config_.name},
                                                   {"build_id", service.build_id.to_hex()},
                                                   {"pid", service.process_id}});
-  // The guard needs the ports to find their sessions.
-  for (const auto& handler : std::exchange(early_events_, {})) handler();
 }
 
 // A recording starts the service several times. Without alerts no filter depends on its result.
@@ -228,7 +230,7 @@ std::optional<BuildId> ProtectedService::get_announced_build() const {
 
 void ProtectedService::send_checked_start() {
   if (config_.guard.data_path != DataPath::Kernel) return;
-  const bool needs_check = catalog_.has_alerts() || has_early_crash_;
+  const bool needs_check = catalog_.has_alerts() || !early_crashes_.empty();
   context_.guard.set_checked_start(
       config_.name, needs_check ? checked_start_time_.value_or(TimePoint()) : TimePoint::max(),
       checked_start_time_ || (is_announced_ && !needs_check));
@@ -270,7 +272,13 @@ void ProtectedService::serve_deferred_build() {
 
 void ProtectedService::handle_stopped(const std::string& reason) {
   deferred_start_.reset();
-  is_backend_pending_ = false;
+  // There may be no next start. The cleared flag keeps the gate closed.
+  if (std::exchange(is_backend_pending_, false) && pool_ && !early_crashes_.empty() &&
+      last_start_->build_flag && !last_start_->build_flag->is_set()) {
+    context_.guard.set_backend(config_.name, last_start_->backend, last_start_->build_flag,
+                               last_start_->routes);
+    report_early_events();
+  }
   context_.guard.set_backend(config_.name, std::nullopt);
   catalog_.get_live_enforcement().set_backend_open(false);
   record_stop_reason(reason);

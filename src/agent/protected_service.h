@@ -9,6 +9,7 @@
 #include <set>
 
 #include "agent/alert_reverifier.h"
+#include "agent/crash_marker.h"
 #include "agent/filter_catalog.h"
 #include "agent/replica_tester.h"
 #include "agent/service_screening.h"
@@ -147,6 +148,7 @@ class ProtectedService {
   void serve_unrecorded_build();
   // Keeps the handler of a live event if the service runs, and has no detector yet.
   bool defer_early_event(std::function<void()> handler);
+  void report_early_events();
   void release_build_files();
   void withdraw_build() { on_build_changed_(false); }
   void send_checked_start();
@@ -161,6 +163,7 @@ class ProtectedService {
   void handle_filter_hit(ExecutionFilterHit hit);
   [[nodiscard]] bool has_stopped_effect(ViolationType type, TimePoint start_time) const;
   void report_crash(std::optional<std::uint64_t> target_address);
+  void clear_unexplained_crashes();
   void handle_stopped(const std::string& reason);
   void record_unexplained_crash(const std::string& reason);
   void handle_crash(const ServiceCrash& crash);
@@ -217,7 +220,9 @@ class ProtectedService {
   std::optional<TimePoint> checked_start_time_;  // RunningService::start_time, as last served.
   bool is_announced_ = false;                    // Without a pool, only until the next alert.
   std::deque<std::function<void()>> early_events_;
-  bool has_early_crash_ = false;
+  // The target addresses of the crashes that await a detector.
+  std::vector<std::optional<std::uint64_t>> early_crashes_;
+  std::optional<CrashMarker> crash_marker_;  // On the kernel path.
   WorkerPoolStatus earlier_pool_status_;  // For its counters.
   DetectorCounters earlier_detector_counters_;
   DetectorCounters repeated_detector_counters_;  // What detector_ took over from its predecessor.

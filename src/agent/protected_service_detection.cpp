@@ -3,6 +3,7 @@
 
 #include <asio/io_context.hpp>
 
+#include "agent/capture_query.h"
 #include "agent/protected_service.h"
 #include "platform/clock.h"
 
@@ -20,17 +21,22 @@ constexpr Duration kCrashSearchWarningDelay = std::chrono::seconds(10);
 }  // namespace
 
 void ProtectedService::start_detector() {
+  const auto get_recent_sessions = [this](Detector::SessionsHandler handler) {
+    context_.guard.get_recent_sessions(config_.name, std::move(handler));
+  };
   Detector::Handlers handlers{
       .get_recent_sessions =
-          [this](Detector::SessionsHandler handler) {
-            context_.guard.get_recent_sessions(config_.name, std::move(handler));
+          [this, get_recent_sessions](Detector::SessionsHandler handler) {
+            if (config_.guard.data_path != DataPath::Kernel)
+              return get_recent_sessions(std::move(handler));
+            query_kernel_capture(context_, config_.name, pool_, std::move(handler));
           },
       .on_detection = [this](Detection detection) { handle_detection(std::move(detection)); },
       .on_known_bug_reached = std::bind_front(&ProtectedService::handle_known_bug_reached, this),
       .on_analysis_finished =
           [this] {
             if (deferred_crash_reason_) record_unexplained_crash(*deferred_crash_reason_);
-            unexplained_crashes_.clear();
+            clear_unexplained_crashes();
             resume_screenings();
             serve_deferred_build();
             replace_outdated_pool();
@@ -59,7 +65,7 @@ void ProtectedService::start_detector() {
       .has_stopped_effect = std::bind_front(&ProtectedService::has_stopped_effect, this)};
   exec_reviewer_ = std::make_unique<ExecReviewer>(
       context_.io_context, *pool_,
-      ExecReviewer::Handlers{.get_recent_sessions = handlers.get_recent_sessions,
+      ExecReviewer::Handlers{.get_recent_sessions = get_recent_sessions,
                              .is_bug_disabled =
                                  [this](const Bug& bug) {
                                    return catalog_.is_disabled(
@@ -105,6 +111,12 @@ bool ProtectedService::defer_early_event(std::function<void()> handler) {
   if (early_events_.size() == kMaxRecentExecCount) early_events_.pop_front();
   early_events_.push_back(std::move(handler));
   return true;
+}
+
+// The guard needs the ports first, to find their sessions.
+void ProtectedService::report_early_events() {
+  for (const auto& target_address : std::exchange(early_crashes_, {})) report_crash(target_address);
+  for (const auto& handler : std::exchange(early_events_, {})) handler();
 }
 
 void ProtectedService::handle_effect(const Effect& effect) {
@@ -169,16 +181,21 @@ void ProtectedService::confirm_bug(const BugId& bug_id) {
 }
 
 void ProtectedService::report_crash(std::optional<std::uint64_t> target_address) {
-  // Further input would displace the exploit from the capture before a replica can replay it.
-  if (defer_early_event([this, target_address] { report_crash(target_address); })) {
-    has_early_crash_ = true;
-    return send_checked_start();
+  if (!detector_ && !crash_marker_ && !last_start_) return;
+  auto& crashes = detector_ ? unexplained_crashes_ : early_crashes_;
+  if (crashes.empty()) first_unexplained_crash_time_ = get_current_time();
+  if (crashes.size() < kMaxUnexplainedCrashCount) crashes.push_back(target_address);
+  if (detector_) {
+    detector_->report_crash(target_address);
+  } else {
+    send_checked_start();  // Further input would displace the exploit from the capture.
   }
-  if (!detector_) return;
-  if (unexplained_crashes_.empty()) first_unexplained_crash_time_ = get_current_time();
-  if (unexplained_crashes_.size() < kMaxUnexplainedCrashCount)
-    unexplained_crashes_.push_back(target_address);
-  detector_->report_crash(target_address);
+  if (crash_marker_) crash_marker_->set_value(true);
+}
+
+void ProtectedService::clear_unexplained_crashes() {
+  unexplained_crashes_.clear();
+  if (crash_marker_) crash_marker_->set_value(!early_crashes_.empty());
 }
 
 std::string ProtectedService::describe_slow_crash_search() const {
@@ -190,7 +207,7 @@ std::string ProtectedService::describe_slow_crash_search() const {
 
 void ProtectedService::record_unexplained_crash(const std::string& reason) {
   context_.events.write_event("crash_unexplained", {{"service", config_.name}, {"reason", reason}});
-  unexplained_crashes_.clear();
+  clear_unexplained_crashes();
   deferred_crash_reason_.reset();
 }
 
@@ -201,7 +218,7 @@ void ProtectedService::handle_crash(const ServiceCrash& crash) {
 }
 
 void ProtectedService::handle_detection(Detection detection) {
-  if (detection.source == DetectionSource::CrashMonitor) unexplained_crashes_.clear();
+  if (detection.source == DetectionSource::CrashMonitor) clear_unexplained_crashes();
   recent_execs_.clear();
   Finding& finding = detection.finding;
   const bool has_reached_service =
@@ -237,7 +254,7 @@ void ProtectedService::handle_known_bug_reached(const Bug& bug, const ObservedSe
       (bug.type == ViolationType::FunctionArgument && !recent_execs_.empty());
   // After a rollback, the log still has the exploits that the patched build has answered.
   if (!follows_live_event && session.last_input_time < previous_build_end_time_) return;
-  unexplained_crashes_.clear();
+  clear_unexplained_crashes();
   recent_execs_.clear();
   const BugId bug_id = compute_bug_id(bug.type, bug.code_location);
   // A shadow sample may reach the bug only in a replica, which lacks the data of its start.

@@ -11,14 +11,26 @@ namespace {
 constexpr Duration kFirstDelay = std::chrono::seconds(5);
 constexpr Duration kMaxDelay = std::chrono::minutes(5);
 
+// Such input may have crashed the live service, and a replica that does the same is no failure.
+ObservedSession remove_unanswered_input(ObservedSession session) {
+  std::size_t count = session.messages.size();
+  for (bool is_answered = session.is_answered; !is_answered && count > 0;)
+    is_answered = session.follows_reply.at(--count);
+  session.messages.resize(count);
+  session.follows_reply.resize(count);
+  session.replies.resize(count);
+  return session;
+}
+
 }  // namespace
 
 std::vector<ReplayScript> select_test_samples(const std::vector<ObservedSession>& sessions,
                                               std::size_t max_count) {
   constexpr std::size_t kMaxSampleBytes = std::size_t{64} << 10;
   std::vector<ReplayScript> samples;
-  for (const ObservedSession& session : sessions) {
+  for (const ObservedSession& live_session : sessions) {
     if (samples.size() == max_count) break;
+    const ObservedSession session = remove_unanswered_input(live_session);
     if (session.is_truncated || session.messages.empty() ||
         count_session_bytes(session.messages) > kMaxSampleBytes)
       continue;

@@ -10,7 +10,7 @@
 
 namespace tocsin {
 
-// Returns the latest few sessions that the service has answered.
+// Returns the latest few sessions that the service has answered, up to their last replies.
 [[nodiscard]] std::vector<ReplayScript> select_test_samples(
     const std::vector<ObservedSession>& sessions, std::size_t max_count = 4);
 

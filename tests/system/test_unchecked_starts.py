@@ -127,16 +127,7 @@ def test_socket_unit_queues_no_input_for_the_next_run(package_path, tmp_path):
 
 
 @pytest.mark.parametrize(
-    "unit, stays_down",
-    [
-        ("tocsin", False),
-        (UNIT, False),
-        pytest.param(
-            UNIT,
-            True,
-            marks=pytest.mark.xfail(strict=False, reason="only a running build is reported"),
-        ),
-    ],
+    "unit, stays_down", [("tocsin", False), (UNIT, False), (UNIT, True)]
 )
 def test_exploit_before_the_recording_raises_an_alert(package_path, tmp_path, unit, stays_down):
     with create_systemd_host(package_path, tmp_path) as host:
@@ -158,7 +149,7 @@ def test_exploit_before_the_recording_raises_an_alert(package_path, tmp_path, un
             attacker.sendall(commands.TRIGGER)
             wait_until(lambda: host.read_events("service_crashed"))
         host.run_shell("kill -CONT $(cat /run/recorder)", check=False)
-        wait_until(lambda: host.read_events("alert_raised"), timeout=10 if stays_down else 120)
+        wait_until(lambda: host.read_events("alert_raised"), timeout=120)
 
 
 def test_reload_command_that_replaces_the_daemon_is_a_start(package_path, tmp_path):

@@ -132,7 +132,9 @@ class Observer {
 
   void accept_agent() {
     FileDescriptor socket = accept_pending_connection(listener_.get());
-    if (socket.is_valid()) agent_.replace_connection(std::move(socket));
+    if (!socket.is_valid()) return;
+    agent_.replace_connection(std::move(socket));
+    reported_build_.reset();
   }
 
   void handle_request(AgentRequest request) {
@@ -184,7 +186,7 @@ class Observer {
                              crash.time - failure_time_ < kMinCrashInterval;
     has_reported_transfer_ = crash.transfer || (is_repeated && has_reported_transfer_);
     crashed_process_id_ = crash.process_id;
-    failure_time_ = crash.time;
+    failure_time_ = crash_time_ = crash.time;
     if (!is_repeated) agent_.report_event(crash);
   }
 
@@ -339,6 +341,7 @@ class Observer {
   void follow_build(const ServerSnapshot& snapshot, Cause cause,
                     std::vector<std::string> port_warnings = {}) {
     builds_.follow_server(snapshot, cause);
+    server_start_time_ = start_time_;
     if (const auto build = builds_.get_build()) {
       report_server({build, snapshot.process_id, std::move(port_warnings), start_time_});
       return;
@@ -349,8 +352,10 @@ class Observer {
       report_stop_reason(std::string(kUnrecordedStopReason));
   }
 
-  void report_server(const Report& report) {
+  void report_server(const Report& report, bool has_ended = false) {
     const auto build_flag = build_flag_.set_build(report.build->build_id);
+    if (has_ended) build_flag_.clear();
+    if (agent_.is_accepted()) reported_build_ = report.build;
     if (std::exchange(state_, report) == State(report)) return;
     has_reported_ = true;
     filters_->set_build(report.build->spec);
@@ -367,7 +372,17 @@ class Observer {
     filters_->get_exec_check().expect_start();
     // A service that has closed its listeners to drain still gets the input of its connections.
     if (!std::exchange(has_server_family_, false)) build_flag_.clear();
+    report_crashed_build();
     report_stop_reason(reason);
+  }
+
+  // The analysis of a crash needs the build. Its recording may have outlasted the server, or the
+  // agent may be new, and there may be no next start.
+  void report_crashed_build() {
+    const auto& build = builds_.get_build();
+    if (build && build != reported_build_.lock() && crash_time_ > listen_time_ &&
+        agent_.is_accepted() && !is_systemd_server_ && !build_flag_.has_flag())
+      report_server({build, last_server_id_, {}, server_start_time_}, /*has_ended=*/true);
   }
 
   void report_stop_reason(const std::string& reason) {
@@ -394,6 +409,7 @@ class Observer {
   SocketCache udp_sockets_;
   std::vector<std::string> activated_programs_;
   State state_;
+  std::weak_ptr<const BuildTracker::Build> reported_build_;  // To the present agent.
   bool is_detached_ = false;
   bool has_recorded_ = false;             // Since the latest scan.
   bool has_process_ = false;              // At the latest scan.
@@ -406,6 +422,8 @@ class Observer {
   int crashed_process_id_ = 0;
   bool has_reported_transfer_ = false;  // With that process's crash.
   TimePoint failure_time_;   // Of the latest crash, failed exit, or hit that ended a process.
+  TimePoint crash_time_;
+  TimePoint server_start_time_;  // start_time_ at the latest scan that has found a server.
   int last_server_id_ = 0;   // Also after its end.
   TimePoint listen_time_;    // When the latest server was found.
   TimePoint start_time_;     // See RunningService. The latest scan has seen that start's result.

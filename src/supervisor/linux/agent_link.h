@@ -32,6 +32,7 @@ class AgentLink {
   [[nodiscard]] std::optional<AgentRequest> exchange_messages(bool is_readable);
 
   [[nodiscard]] pollfd get_poll_entry() const;
+  [[nodiscard]] bool is_accepted() const { return is_accepted_; }
   [[nodiscard]] bool is_lost() const { return !socket_.is_valid(); }
 
  private:
