@@ -61,11 +61,11 @@ check_module(src/worker alert call_policy effects filter resources sandbox verif
 check_module(src/tls_hooks execution_filter process_hooks sandbox)
 check_module(src/network_hooks process_hooks tls_hooks)
 check_module(src/supervisor call_policy effects execution_filter sandbox)
-check_module(src/observer effects execution_filter process_hooks resources sandbox supervisor
-  tls_hooks)
 check_module(src/launcher sandbox supervisor)
 check_module(src/screening binding call_policy execution_filter resources sandbox tls)
 check_module(src/guard binding filter network_hooks screening tls tls_hooks)
+check_module(src/observer effects execution_filter guard network_hooks process_hooks resources
+  sandbox supervisor tls_hooks)
 check_module(src/detector binding call_policy effects guard verifier worker)
 
 # Configuration, wiring and commands.

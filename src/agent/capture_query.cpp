@@ -52,7 +52,8 @@ struct CaptureQuery : std::enable_shared_from_this<CaptureQuery> {
 
 }  // namespace
 
-void query_kernel_capture(const HostContext& context, std::string service, std::weak_ptr<void> owner,
+void query_kernel_capture(const HostContext& context, std::string service,
+                          std::weak_ptr<void> owner,
                           std::function<void(std::vector<ObservedSession>)> handler) {
   const auto query = std::make_shared<CaptureQuery>(context);
   query->service = std::move(service);

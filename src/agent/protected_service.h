@@ -223,7 +223,7 @@ class ProtectedService {
   // The target addresses of the crashes that await a detector.
   std::vector<std::optional<std::uint64_t>> early_crashes_;
   std::optional<CrashMarker> crash_marker_;  // On the kernel path.
-  WorkerPoolStatus earlier_pool_status_;  // For its counters.
+  WorkerPoolStatus earlier_pool_status_;     // For its counters.
   DetectorCounters earlier_detector_counters_;
   DetectorCounters repeated_detector_counters_;  // What detector_ took over from its predecessor.
   TimePoint stop_time_;                          // When the service last ceased to run.

@@ -87,10 +87,10 @@ Result<Observation> replay_samples(Replayer& replayer, std::vector<ReplayScript>
   for (const ReplayScript& sample : samples) total_bytes += count_bytes(sample);
   for (const ReplayScript& sample : samples) {
     TOCSIN_ASSIGN_OR_RETURN(observation, replay_request(replayer, sample, report));
-    // An exploit that the live service has survived says nothing about the replica.
-    if (!observation.candidates.empty() && observation.outcome.signal_number != 0 &&
-        total_bytes > count_bytes(sample)) {
+    // An exploit says nothing about the replica, even if the live service has answered it.
+    if (!observation.candidates.empty() && observation.outcome.signal_number != 0) {
       total_bytes -= count_bytes(sample);
+      if (total_bytes == 0) return replay_samples(replayer, {}, report);
       continue;
     }
     TOCSIN_ASSIGN_OR_RETURN(fidelity, measure_fidelity(replayer, sample, observation));

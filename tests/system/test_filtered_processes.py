@@ -35,7 +35,7 @@ def run_command(verb, text):
     if verb == b"LABEL":
         return subprocess.run(b"echo " + text, shell=True, capture_output=True).stdout
     if verb == b"STORE":
-        with open(bytes(directory) + b"/uploads/" + text, "w"):
+        with open(os.path.join(bytes(directory), b"uploads", text), "w"):
             return b""
     return start_count.encode()
 
@@ -154,6 +154,20 @@ def test_service_saves_its_state_without_the_agent(fleet, tmp_path):
     subprocess.run(["kill", "-USR1", str(process_id)], check=True)
     wait_until((directory / "state/saved").exists)
     assert send_unscreened_line(fleet, "STORE ../outside/variant") == "OK refused"
+
+
+def test_unheld_client_chooses_no_absolute_path_without_the_agent(fleet, tmp_path):
+    directory = tmp_path / "service"
+    host = start_script(fleet, directory)
+    assert run_session(host.port, b"STORE note") == [b"OK"]
+    raise_alert(host, b"STORE " + bytes(directory / "outside/marker"))
+    process_id = wait_for_service(host)["pid"]
+    host.stop()
+    assert send_unscreened_line(fleet, f"STORE {directory}/state/variant") == "OK refused"
+    # Other input does not prevent a save.
+    assert send_unscreened_line(fleet, "STORE other") == "OK"
+    subprocess.run(["kill", "-USR1", str(process_id)], check=True)
+    wait_until((directory / "state/saved").exists)
 
 
 def test_restarted_service_locks_its_memory(fleet, tmp_path):

@@ -12,6 +12,7 @@
 #include "observer/linux/crash_decoding.h"
 #include "observer/linux/effect_decoding.h"
 #include "observer/linux/listener_selection.h"
+#include "observer/linux/recent_input.h"
 #include "platform/available_data.h"
 #include "platform/clock.h"
 #include "platform/heap.h"
@@ -62,6 +63,8 @@ class Observer {
         filters,
         AttachedFilters::create(options_, std::bind_front(&Observer::handle_filter_event, this)));
     filters_ = std::move(filters);
+    filters_->get_exec_check().is_named_by_input =
+        std::bind_front(is_named_by_recent_input, options_.pin_directory, options_.service_id);
     return {};
   }
 
@@ -421,11 +424,11 @@ class Observer {
   std::uint64_t last_family_ = 0;  // The arguments_address of the latest server.
   int crashed_process_id_ = 0;
   bool has_reported_transfer_ = false;  // With that process's crash.
-  TimePoint failure_time_;   // Of the latest crash, failed exit, or hit that ended a process.
+  TimePoint failure_time_;  // Of the latest crash, failed exit, or hit that ended a process.
   TimePoint crash_time_;
   TimePoint server_start_time_;  // start_time_ at the latest scan that has found a server.
-  int last_server_id_ = 0;   // Also after its end.
-  TimePoint listen_time_;    // When the latest server was found.
+  int last_server_id_ = 0;       // Also after its end.
+  TimePoint listen_time_;        // When the latest server was found.
   TimePoint start_time_;     // See RunningService. The latest scan has seen that start's result.
   TimePoint empty_time_;     // Of the first scan that has found no process, unless has_process_.
   TimePoint activity_time_;  // Of the latest reason for a scan.

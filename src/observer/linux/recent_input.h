@@ -1,0 +1,15 @@
+#pragma once
+
+#include <cstdint>
+
+#include "common/effect.h"
+#include "platform/files.h"
+
+namespace tocsin {
+
+// Whether input in the service's capture may have chosen the effect. It is the test by which the
+// agent's review selects its sessions, and sees no plain text of TLS.
+[[nodiscard]] bool is_named_by_recent_input(const Path& pin_directory, std::uint32_t service_id,
+                                            const Effect& effect);
+
+}  // namespace tocsin
