@@ -307,7 +307,7 @@ void ProtectedService::start_pool() {
       context_.io_context, *pool_, std::bind_front(&ProtectedService::install_input_filter, this));
   start_detector();
   for (const ExecQuery& query : std::exchange(interrupted_queries_, {})) handle_exec_query(query);
-  ledger_.set_replicas(last_start_->build_id, pool_spec_);
+  ledger_.set_replicas(last_start_->build_id, make_pool_options(config_, pool_spec_).replica_spec);
   reverifier_.start_passes();
   context_.node.handle_replica_change(get_current_time());
 }
