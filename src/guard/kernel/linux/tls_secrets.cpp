@@ -62,6 +62,13 @@ SessionSecrets TlsSecrets::find_secrets(ByteView client_random, ByteView server_
     if (table_->tags[index] != tag) continue;
     const std::optional<SecretEntry> entry = copy_entry(table_->entries[index]);
     if (!entry || ByteView(entry->client_random, kHelloRandomBytes) != client_random) continue;
+    // OpenSSL logs the early secret before it chooses its random, so the handshake's is the last
+    // one before its other secrets. A wrong one authenticates no record.
+    if (entry->kind == kClientEarlySecret) {
+      if (!secrets.server_random.empty() && secrets.client_early_secret.empty())
+        secrets.client_early_secret.assign(entry->secret, entry->length);
+      continue;
+    }
     // A client can repeat its random, so the server's identifies the handshake.
     const ByteView entry_random(entry->server_random, kHelloRandomBytes);
     if (!server_random.empty() && entry_random != server_random) continue;
