@@ -313,6 +313,7 @@ void Agent::send_service_names() {
 void Agent::follow_service_renames() {
   send_service_names();
   const auto former_names = renames_.replace_services(config_.services);
+  incidents_.rename_services(former_names);
   if (former_names.empty()) renames_.save_services();
   const auto pending_count = std::make_shared<std::size_t>(former_names.size());
   const auto handle_commit = [this, pending_count](const Result<>& commit) {

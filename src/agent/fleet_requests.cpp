@@ -7,6 +7,8 @@
 namespace tocsin {
 namespace {
 
+using AttackSources = google::protobuf::RepeatedPtrField<fleet_wire::AttackSource>;
+
 // True if hosts have answered, and neither they nor this host have a service with that name.
 bool is_unknown_service(const std::vector<overlay::HostReport>& answers,
                         const fleet_wire::SelfReport& own_report, const std::string& service_name) {
@@ -74,13 +76,30 @@ void summarize_bug_report(fleet_wire::BugReport& bug) {
   bug.clear_alert_id();
 }
 
-// Bugs that reached the host go first, so that the size limit cannot hide them.
+// Returns false unless all fit. sources[index] belongs to report.bugs(index).
+bool add_attack_sources(const std::vector<AttackSources>& sources, std::size_t max_bytes,
+                        fleet_wire::SelfReport& report) {
+  for (int index = 0; index < report.bugs_size(); ++index) {
+    AttackSources& added_sources = *report.mutable_bugs(index)->mutable_sources();
+    for (const fleet_wire::AttackSource& source : sources.at(index)) {
+      *added_sources.Add() = source;
+      if (report.ByteSizeLong() <= max_bytes) continue;
+      added_sources.RemoveLast();
+      return false;
+    }
+  }
+  return true;
+}
+
+// Each service that an exploit has reached gets one bug report, even beyond max_bytes.
 void add_bug_reports(const Agent& agent, std::size_t max_bytes, overlay::ReportDetail detail,
                      fleet_wire::SelfReport& report) {
   std::vector<fleet_wire::BugReport> bugs = list_bug_reports(agent);
   std::stable_partition(bugs.begin(), bugs.end(),
                         [](const auto& bug) { return bug.reach_time() != 0; });
   report.set_omits_bugs(true);
+  std::set<std::string> reported_services;
+  std::vector<AttackSources> sources;
   for (fleet_wire::BugReport& bug : bugs) {
     const ProtectedService* service = agent.find_service(bug.service());
     const Result<BugId> bug_id = BugId::from_bytes(bug.filter_id());
@@ -92,10 +111,16 @@ void add_bug_reports(const Agent& agent, std::size_t max_bytes, overlay::ReportD
                                    has_retired_filter(agent, bug.service()));
     }
     if (detail == overlay::ReportDetail::Summary) summarize_bug_report(bug);
+    const bool is_required =
+        bug.reach_time() != 0 && reported_services.insert(bug.service()).second;
+    bug.mutable_sources()->Swap(&sources.emplace_back());
     *report.add_bugs() = std::move(bug);
-    if (report.ByteSizeLong() > max_bytes) return report.mutable_bugs()->RemoveLast();
+    if (is_required || report.ByteSizeLong() <= max_bytes) continue;
+    report.mutable_bugs()->RemoveLast();
+    sources.pop_back();
   }
-  report.set_omits_bugs(false);
+  report.set_omits_bugs(!add_attack_sources(sources, max_bytes, report) ||
+                        sources.size() < bugs.size());
 }
 
 // Leaves half of max_bytes to the bug reports.
@@ -133,7 +158,6 @@ void add_verdict_details(const Agent& agent, std::size_t max_bytes,
   }
 }
 
-// Leaves half of max_bytes to the bug reports.
 void add_detached_services(const Agent& agent, const PortSet& unprotected_ports,
                            std::size_t max_bytes, fleet_wire::SelfReport& report) {
   for (const fleet_wire::DetachedService& service : agent.get_incidents().get_detached_services()) {
@@ -142,7 +166,7 @@ void add_detached_services(const Agent& agent, const PortSet& unprotected_ports,
         !unprotected_ports.contains({protocol, service.port()}))
       continue;
     report.add_detached_services(service.name());
-    if (report.ByteSizeLong() > max_bytes / 2) report.mutable_detached_services()->RemoveLast();
+    if (report.ByteSizeLong() > max_bytes) report.mutable_detached_services()->RemoveLast();
   }
 }
 

@@ -192,6 +192,27 @@ void IncidentHistory::record_detachment(const std::string& service, Protocol pro
   save_history();
 }
 
+void IncidentHistory::rename_services(const std::map<std::string, std::string>& former_names) {
+  if (former_names.empty()) return;
+  const auto get_current_name = [&](const std::string& name) {
+    const auto entry =
+        std::ranges::find_if(former_names, [&](const auto& names) { return names.second == name; });
+    return entry == former_names.end() ? name : entry->first;
+  };
+  const auto rename_entries = [&](auto& entries) {
+    for (auto& entry : entries) entry.set_service(get_current_name(entry.service()));
+  };
+  rename_entries(*history_.mutable_bugs());
+  rename_entries(*history_.mutable_crashes());
+  rename_entries(*history_.mutable_failed_tests());
+  for (auto* map :
+       {history_.mutable_credential_alert_ids(), history_.mutable_unexplained_execs()}) {
+    for (const auto& [name, value] : std::exchange(*map, {}))
+      (*map)[get_current_name(name)] = value;
+  }
+  save_history();
+}
+
 void IncidentHistory::acknowledge_attacks() {
   for (fleet_wire::BugReport& bug : *history_.mutable_bugs()) {
     bug.clear_reach_time();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <asio/steady_timer.hpp>
+#include <map>
 #include <nlohmann/json_fwd.hpp>
 
 #include "agent/background_writer.h"
@@ -26,6 +27,8 @@ class IncidentHistory {
   void set_host(const std::string& host_name, ByteView host_key);
   void add_event(const nlohmann::json& event);
   void record_detachment(const std::string& service, Protocol protocol, std::uint16_t port);
+  // former_names has the former name of each renamed service. Two services may swap theirs.
+  void rename_services(const std::map<std::string, std::string>& former_names);
   // Forgets that exploits reached the host, their sources, crashes without an alert, and detached
   // services.
   void acknowledge_attacks();

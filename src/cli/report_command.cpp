@@ -32,6 +32,13 @@ std::optional<Json> parse_outbreak(ByteView content) {
   return std::make_optional(std::move(*outbreak));
 }
 
+// A rotated log has a number after its extension.
+bool is_event_log_path(const Path& path) {
+  const bool is_rotated =
+      path.extension().string().find_first_not_of(".0123456789") == std::string::npos;
+  return (is_rotated ? path.stem() : path).extension() == ".jsonl";
+}
+
 // Replaces each directory by the event logs below it.
 Result<std::set<Path>> list_input_files(const std::vector<std::string>& input_paths) {
   namespace filesystem = std::filesystem;
@@ -44,8 +51,7 @@ Result<std::set<Path>> list_input_files(const std::vector<std::string>& input_pa
     }
     for (filesystem::recursive_directory_iterator entry(path, error), end; !error && entry != end;
          entry.increment(error)) {
-      const std::string& name = entry->path().string();
-      if ((name.ends_with(".jsonl") || name.ends_with(".jsonl.1")) && entry->is_regular_file())
+      if (is_event_log_path(entry->path()) && entry->is_regular_file())
         files.insert(entry->path().lexically_normal());
     }
     if (error) return make_error("cannot read directory={}: {}", path.string(), error.message());
