@@ -232,9 +232,19 @@ ScreenedSession::Connection* ScreenedSession::prepare_connection(const Operation
   return &connection;
 }
 
-// Consecutive datagrams that the live service has not seen share a step.
+// History shares a step only while neither the live service nor the replica answers it.
+bool ScreenedSession::can_add_datagram(bool was_unanswered) const {
+  if (context_.datagram_budget_bytes <= 0 || !has_following_datagram()) return false;
+  const screening_wire::Request& request = requests_.front();
+  if (!step_->is_history) return !request.locates_failure();
+  return was_unanswered && operation_index_ + 1 < request.operations_size() &&
+         !request.operations(operation_index_ + 1).has_live_reply();
+}
+
 bool ScreenedSession::send_inputs(Connection& connection) {
   const screening_wire::Request& request = requests_.front();
+  const bool was_unanswered = request_step_count_ > 1 && !connection.socket.has_reply() &&
+                              !request.operations(operation_index_).follows_reply_port();
   if (request.operations(operation_index_).connection_index() == 0) {
     const binding::Guesses previous = connection.guesses;
     connection.guesses = readings_ ? readings_->trials.get_guesses() : binding::Guesses();
@@ -258,9 +268,7 @@ bool ScreenedSession::send_inputs(Connection& connection) {
     if (!connection.socket.is_datagram()) return true;
     context_.datagram_budget_bytes -=
         static_cast<std::ptrdiff_t>(estimate_datagram_buffer_bytes(input.size()));
-  } while (!step_->is_history && context_.datagram_budget_bytes > 0 &&
-           operation_index_ < request.operations_size() &&
-           request.operations(operation_index_).has_input());
+  } while (can_add_datagram(was_unanswered));
   return true;
 }
 
@@ -365,6 +373,7 @@ void ScreenedSession::record_round(const screening_wire::Result& round, bool is_
   }
   result_.set_outcome(round.outcome());
   result_.set_is_attributed(is_only_step);
+  result_.set_later_operation_count(requests_.front().operations_size() - operation_index_);
   result_.set_bug_id(round.bug_id());
   result_.set_has_replica_ended(round.has_replica_ended());
   result_.set_is_at_end_of_input(step_->is_end_of_input);

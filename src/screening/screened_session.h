@@ -132,6 +132,8 @@ class ScreenedSession {
   // Requires a step. Whether another datagram of its flow follows without a live reply between
   // them, and is history just if the step is.
   [[nodiscard]] bool has_following_datagram() const;
+  // Requires a step of datagrams. was_unanswered: the replica has not answered the previous step.
+  [[nodiscard]] bool can_add_datagram(bool was_unanswered) const;
   void skip_source(std::uint32_t connection_index);
   [[nodiscard]] bool is_broken_by_guess(Connection& connection);
   [[nodiscard]] LiteralPart get_literal_part() const;

@@ -137,6 +137,7 @@ void ScreeningPipeline::build_request(ScreeningJob& job, screening_wire::Request
   request.set_client_key(std::hash<asio::ip::address>()(job.entry.client));
   request.set_needs_fresh_replica(job.scope.needs_fresh_replica);
   request.set_resolves_guesses(!is_shared);
+  request.set_locates_failure(!is_shared && job.evidence.shared_outcome != screening_wire::CLEAN);
   request.set_expects_injection(job.entry.lane != QueueLane::Ordinary &&
                                 context_.filters.has_critical_call());
   // A hit that needs a helper's empty output is no proof. If it is real, the live check stops it.

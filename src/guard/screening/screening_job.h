@@ -54,7 +54,9 @@ struct ScreeningEvidence {
   BugId bug_id;
   std::vector<Bytes> exec_signatures;  // Those that await classification.
 
-  bool discards_history = false;  // As in ScreeningDecision.
+  // These two are as in ScreeningDecision.
+  bool discards_history = false;
+  std::optional<std::size_t> suspect_frame_index;
 };
 
 // One input on its way through screening.

@@ -261,8 +261,8 @@ void ScreeningPipeline::finish_job(ScreeningJob& job, ScreeningAction action) {
   if (action == ScreeningAction::Block)
     sessions_.at(session.session_id).failed_frame_count = UINT64_MAX;
   if (finished.on_decision) {
-    return finished.on_decision(
-        {action, evidence.bug_id, evidence.discards_history, evidence.has_reply});
+    return finished.on_decision({action, evidence.bug_id, evidence.discards_history,
+                                 evidence.has_reply, evidence.suspect_frame_index});
   }
   if (action == ScreeningAction::Block && context_.settings.mode == GuardMode::Observe)
     handlers_.on_violation(evidence.bug_id, session.client, finished.input.messages.back());

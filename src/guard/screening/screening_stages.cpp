@@ -164,6 +164,10 @@ void ScreeningPipeline::handle_isolated_failure(ScreeningJob& job, const RunResu
   }
   if (job.stage == ScreeningStage::Literal && !job.scope.has_history)
     return enter_stage(job, job.stage);
+  // The last datagram also awaits the timers of all others.
+  const std::size_t later_count = result.later_operation_count();
+  if (job.protocol == Protocol::Udp && later_count > 0 && later_count < job.input.frame_count)
+    evidence.suspect_frame_index = job.input.frame_count - later_count - 1;
   evidence.bug_id = BugId::from_bytes(result.bug_id()).value_or(BugId());
   evidence.exec_signatures.assign(result.exec_signatures().begin(), result.exec_signatures().end());
   evidence.has_reply |= job.stage == ScreeningStage::Isolated && result.has_reply();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "common/digest.h"
 #include "common/session.h"
@@ -77,6 +78,8 @@ struct ScreeningDecision {
   // The retained history ends a replica by itself, so it does not describe the live service.
   bool discards_history = false;
   bool has_reply = false;  // For AwaitInput: the replica has answered the input.
+  // For Split: the datagram of the batch after which the replica failed.
+  std::optional<std::size_t> suspect_frame_index;
 };
 
 }  // namespace tocsin
