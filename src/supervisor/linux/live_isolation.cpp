@@ -245,26 +245,33 @@ Result<> IsolationMounts::apply_isolation() {
   return drop_bounding_capabilities({CAP_SYS_ADMIN, CAP_SYS_PTRACE, CAP_SYS_RESOURCE});
 }
 
+Result<> IsolationMounts::refresh_mounts(bool has_new_mounts) {
+  std::array<char, 4096> events{};
+  while (read(change_watch_.get(), events.data(), events.size()) > 0) continue;
+  for (Substitute& substitute : substitutes_) refresh_substitute(substitute);
+  // A path can disappear between the check and the mount; a second failure is real.
+  return (has_new_mounts ? cover_aliases() : cover_paths()) ? Result<>() : cover_paths();
+}
+
 Result<> IsolationMounts::maintain_isolation(int socket) {
-  const FileDescriptor mount_table = open_mount_table();
-  std::array<pollfd, 3> entries{
-      {{mount_table.get(), POLLPRI, 0}, {socket, POLLIN, 0}, {-1, POLLIN, 0}}};
+  std::array<pollfd, 3> entries{{{-1, POLLPRI, 0}, {socket, POLLIN, 0}, {-1, POLLIN, 0}}};
+  // The descriptor also reports the changes between two calls.
+  if (!mount_table_.is_valid()) {
+    mount_table_ = open_mount_table();
+    TOCSIN_RETURN_IF_ERROR(refresh_mounts(/*has_new_mounts=*/true));
+  }
+  entries[0].fd = mount_table_.get();
   constexpr Duration kMinInterval = std::chrono::milliseconds(8);
   constexpr Duration kMaxInterval = std::chrono::seconds(2);
-  Duration interval = kMaxInterval;
-  for (bool has_new_mounts = true;; has_new_mounts = entries[0].revents != 0) {
-    std::array<char, 4096> events{};
-    while (read(change_watch_.get(), events.data(), events.size()) > 0) continue;
-    for (Substitute& substitute : substitutes_) refresh_substitute(substitute);
+  for (Duration interval = kMaxInterval; entries[1].revents == 0;) {
     entries[2].fd = change_watch_.get();
-    // A path can disappear between the check and the mount; a second failure is real.
-    if (!(has_new_mounts ? cover_aliases() : cover_paths())) TOCSIN_RETURN_IF_ERROR(cover_paths());
-    if (entries[1].revents != 0) return {};
     // Creating a path that was missing does not change the mount table, but usually follows a
     // removal, which does.
     const bool has_changed = poll_descriptors(entries, interval);
     interval = has_changed ? kMinInterval : std::min(2 * interval, kMaxInterval);
+    TOCSIN_RETURN_IF_ERROR(refresh_mounts(entries[0].revents != 0));
   }
+  return {};
 }
 
 }  // namespace tocsin

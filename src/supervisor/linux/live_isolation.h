@@ -49,6 +49,7 @@ class IsolationMounts {
   [[nodiscard]] Result<> mount_substitute(Substitute& substitute);
   void refresh_substitute(Substitute& substitute);
   static void follow_entries(Substitute& substitute);
+  [[nodiscard]] Result<> refresh_mounts(bool has_new_mounts);
   [[nodiscard]] Result<> cover_aliases();
   [[nodiscard]] Result<> cover_paths() const;
   [[nodiscard]] Result<> pin_parent_directories() const;
@@ -57,6 +58,7 @@ class IsolationMounts {
   std::vector<std::string> executable_paths_;
   std::vector<FileSystemPath> private_locations_;
   std::vector<Substitute> substitutes_;
+  FileDescriptor mount_table_;
   FileDescriptor change_watch_;  // Reports a replaced original, or a replaced entry of one.
 };
 
