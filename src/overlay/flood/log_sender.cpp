@@ -104,12 +104,13 @@ bool LogSender::try_omit_proof(const Peer& peer, const Record& record, std::uint
 }
 
 void LogSender::schedule_repair_link_offers(const AlertId& alert_id) {
-  // Peers that got the alert unchecked need about as long for their checks as this host did.
+  // Peers that got the alert unchecked need about as long for their checks as this host did, and
+  // as long again for their filters. An earlier offer only takes CPU time from those.
   const Duration check_duration =
       alert_id == unchecked_alert_id_ ? get_time() - unchecked_push_time_ : Duration();
   repair_link_time_ =
       std::min(repair_link_time_,
-               get_time() + std::clamp(check_duration, kRepairLinkDelay, kMinRepairDelay));
+               get_time() + std::clamp(2 * check_duration, kRepairLinkDelay, kMinRepairDelay));
   schedule_run(repair_link_time_);
 }
 
