@@ -2,7 +2,7 @@
 
 #include <asio/io_context.hpp>
 
-#include "platform/child_process.h"
+#include "platform/helper_process.h"
 #include "platform/local_socket.h"
 #include "worker/protocol.h"
 
@@ -21,8 +21,8 @@ Result<std::unique_ptr<WorkerProcess>> WorkerProcess::spawn(
       .waits_for_exec = false};
   TOCSIN_ASSIGN_OR_RETURN(process, ChildProcess::spawn(spawn_options));
   auto worker = std::make_unique<WorkerProcess>(
-      io_context, std::make_unique<ChildProcess>(std::move(process)), std::move(sockets.first),
-      options.job_timeout, handlers);
+      io_context, std::make_unique<HelperProcess>(io_context, std::move(process)),
+      std::move(sockets.first), options.job_timeout, handlers);
   for (const Bytes& message : options.replica_spec.encode_remaining_messages())
     worker->channel_.send_message(message);
 
@@ -36,7 +36,7 @@ Result<std::unique_ptr<WorkerProcess>> WorkerProcess::spawn(
   return worker;
 }
 
-WorkerProcess::WorkerProcess(asio::io_context& io_context, std::unique_ptr<ChildProcess> process,
+WorkerProcess::WorkerProcess(asio::io_context& io_context, std::unique_ptr<HelperProcess> process,
                              FileDescriptor socket, Duration timeout,
                              const MessageChannel::Handlers& handlers)
     : process_(std::move(process)),

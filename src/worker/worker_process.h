@@ -10,7 +10,7 @@
 
 namespace tocsin {
 
-class ChildProcess;
+class HelperProcess;
 
 // The agent's end of one tocsin-worker. Destruction kills the process; a handler may do that.
 class WorkerProcess {
@@ -20,7 +20,7 @@ class WorkerProcess {
       asio::io_context& io_context, const WorkerPoolOptions& options, worker_protocol::Setup setup,
       const MessageChannel::Handlers& handlers);
 
-  WorkerProcess(asio::io_context& io_context, std::unique_ptr<ChildProcess> process,
+  WorkerProcess(asio::io_context& io_context, std::unique_ptr<HelperProcess> process,
                 FileDescriptor socket, Duration timeout, const MessageChannel::Handlers& handlers);
   ~WorkerProcess();
 
@@ -31,7 +31,7 @@ class WorkerProcess {
   [[nodiscard]] int get_process_id() const;
 
  private:
-  std::unique_ptr<ChildProcess> process_;
+  std::unique_ptr<HelperProcess> process_;
   MessageChannel channel_;
   std::function<void(const Error&)> on_timeout_;
   Duration timeout_;
