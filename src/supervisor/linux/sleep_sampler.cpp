@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "platform/linux/process/process_control.h"
+
 namespace tocsin {
 namespace {
 
@@ -20,14 +22,21 @@ int read_switch_count(int task_id) {
 
 void SleepSampler::sample_tasks(const std::set<int>& task_ids) {
   const TimePoint current_time = get_current_time();
+  // Tracing has just begun, so the tasks have been stopped and a filter's report is still to come.
+  if (samples_by_task_.empty() && next_sample_time_ < current_time - kIdleDelay)
+    next_sample_time_ = current_time + kActiveInterval;
   if (current_time < next_sample_time_) return;
   std::erase_if(samples_by_task_,
                 [&](const auto& entry) { return !task_ids.contains(entry.first); });
   auto previous_cpu_times = std::exchange(cpu_times_by_process_, {});
   int read_count = 0;
+  int process_id = task_ids.empty() ? 0 : *task_ids.begin();  // Threads have neighbouring IDs.
   for (const int task_id : task_ids) {
     Sample& sample = samples_by_task_[task_id];
+    if (sample.process_id == 0 && is_thread_of_process(task_id, process_id))
+      sample.process_id = process_id;
     if (sample.process_id == 0) sample.process_id = read_status_number(task_id, "Tgid");
+    process_id = sample.process_id;
     const auto [cpu_time, is_new] = cpu_times_by_process_.try_emplace(sample.process_id);
     if (is_new) cpu_time->second = read_process_cpu_time(sample.process_id);
     if (sample.call && cpu_time->second == previous_cpu_times[sample.process_id]) continue;
