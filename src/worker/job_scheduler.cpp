@@ -291,7 +291,8 @@ void JobScheduler::spawn_worker(std::size_t worker_index) {
 
 TimePoint JobScheduler::retire_idle_workers(TimePoint current_time) {
   TimePoint next_time = TimePoint::max();
-  for (Worker& worker : std::span(workers_).subspan(1)) {
+  // The start of a new primary shows whether replicas work again, which else only a job would.
+  for (Worker& worker : std::span(workers_).subspan(replica_error_.empty() ? 1 : 0)) {
     if (!worker.is_ready || worker.job) continue;
     const TimePoint deadline = worker.last_activity_time + options_.idle_timeout;
     if (deadline <= current_time) {

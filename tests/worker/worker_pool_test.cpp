@@ -114,6 +114,15 @@ TEST(WorkerPool, reports_an_error_while_replicas_fail_after_a_good_start) {
   EXPECT_EQ(fixture.pool.get_status().error, "no replica");
 }
 
+TEST(WorkerPool, clears_the_error_of_a_replica_without_a_further_job) {
+  WorkerPoolOptions options = make_faulty_options("no-replica");
+  options.idle_timeout = 100ms;
+  PoolFixture fixture(options);
+  EXPECT_TRUE(has_verdict(fixture.check_alert(make_label_alert()), Verdict::Inconclusive));
+  EXPECT_TRUE(
+      wait_until(fixture.io_context, [&] { return fixture.pool.get_status().error.empty(); }));
+}
+
 TEST(WorkerPool, verifies_alert_before_earlier_hanging_checks_finish) {
   WorkerPoolOptions options = make_pool_options("toys/freightd");
   options.replica_spec.settings.limits.replay_cpu_limit = 1min;
