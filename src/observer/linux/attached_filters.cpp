@@ -118,7 +118,9 @@ void AttachedFilters::apply_change(const std::function<void(LiveFilters&)>& chan
     is_scan_needed_ |= !tracer_.update_processes(new_ids);
     known_ids.merge(new_ids);
   }
-  update_held_processes(list_waiting_processes());
+  // The list costs a walk over the holds of all services. New holds have events.
+  if (!has_filters() || !std::exchange(is_free_of_holds_, false))
+    update_held_processes(list_waiting_processes());
   if (!is_scan_needed_) next_audit_time_ = get_current_time() + kAuditInterval;
 }
 
@@ -145,8 +147,10 @@ std::set<int> AttachedFilters::find_checked_processes(const std::set<int>& exclu
 }
 
 void AttachedFilters::handle_event(const ProcessEvent& event) {
+  if (event.type != kModuleHoldEvent) return;
+  is_free_of_holds_ = false;
   // The holds of an earlier observer last until the agent says which filters apply.
-  if (event.type != kModuleHoldEvent || !update_) return;
+  if (!update_) return;
   tracer_.process_events();  // A traced process has also stopped, which usually ends its hold.
   if (holds_.has_hold(static_cast<int>(event.process_id)))
     update_held_processes({static_cast<int>(event.process_id)});

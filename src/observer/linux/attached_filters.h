@@ -62,6 +62,8 @@ class AttachedFilters {
   FilterReport last_report_;
   std::optional<PriorityBoost> boost_;  // Until the latest update has been reported.
   bool is_scan_needed_ = false;
+  // No earlier observer has left a hold or a mark, and this one has had no filter.
+  bool is_free_of_holds_ = list_waiting_processes().empty();
   TimePoint next_audit_time_;
 };
 
