@@ -15,6 +15,7 @@
 #include "platform/clock.h"
 #include "platform/local_socket.h"
 #include "platform/private_files.h"
+#include "roster/supplement.h"
 #include "roster/unicode.h"
 
 namespace tocsin {
@@ -103,8 +104,43 @@ Result<> check_founding_time(std::uint64_t token_unix_seconds) {
       kFoundingPeriod.count());
 }
 
-Result<> save_policies(const Config& config, const JoinResult& result, const std::string& site) {
-  PolicyState state{.site = site};
+// Two fleets can have one operator key, and a host keeps the newer roster of the two.
+Result<> check_saved_roster(const Config& config, const Roster& roster, const PublicKey& host_key) {
+  const Result<RosterPointer> saved = load_newest_roster(config);
+  if (!saved || !(*saved)->is_newer_than(roster)) return {};
+  const auto get_issuer_key = [](const Roster& entry) {
+    return entry.get_supplement() ? entry.get_supplement()->grant.issuer_key : PublicKey();
+  };
+  // The issuer of a founding token may have been replaced since.
+  if ((*saved)->find_host(host_key) &&
+      (get_issuer_key(roster) == host_key || get_issuer_key(roster) == get_issuer_key(**saved)))
+    return {};
+  return make_error(
+      "this host has roster version={} of another fleet or a later issuer than the token. To leave "
+      "that fleet, purge the package or delete the directory",
+      (*saved)->get_version());
+}
+
+// A running agent is not enrolled again, so it must already be what the command asks for.
+Result<> check_running_host(const JoinCommandOptions& options, const Enrolment& enrolment,
+                            const HostIdentity& identity) {
+  const PublicKey issuer_key = enrolment.join_token ? enrolment.join_token->issuer_key
+                                                    : enrolment.founder_key->get_public_key();
+  // The token of a removed issuer may have enrolled this host.
+  if (!identity.roster->find_host(issuer_key) &&
+      (!enrolment.join_token || is_issuer_answering(*enrolment.join_token))) {
+    return make_error(
+        "this host runs in a fleet that does not list the token's issuer. To leave that fleet, "
+        "purge the package or delete the directory");
+  }
+  if (options.join.is_intermittent && !identity.roster->get_host(identity.index).is_intermittent)
+    return make_error(
+        "this host has joined without --intermittent; stop its agent, and repeat this");
+  return {};
+}
+
+Result<> save_policies(const Config& config, const JoinResult& result, const RosterHost& host) {
+  PolicyState state{.site = host.site, .host_key = Bytes(host.public_key.get_bytes())};
   if (decode_policy(result.applied_policy, config.operator_key))
     state.applied_encoding = result.applied_policy;
   const bool has_newest = verify_policy(result.newest_policy, config.operator_key).has_value();
@@ -120,6 +156,7 @@ Result<> enrol_host(const JoinCommandOptions& options, const Enrolment& enrolmen
   const Config& config = plan.config;
   if (const auto& key = enrolment.founder_key) {
     const Roster& roster = *enrolment.founder_roster;
+    TOCSIN_RETURN_IF_ERROR(check_saved_roster(config, roster, key->get_public_key()));
     const bool may_found_again =
         !options.is_new_fleet && options.roster_path.empty() && !load_newest_roster(config);
     TOCSIN_RETURN_IF_ERROR(check_founder_address(
@@ -146,9 +183,10 @@ Result<> enrol_host(const JoinCommandOptions& options, const Enrolment& enrolmen
   if (!result && !had_key && !may_be_admitted) std::filesystem::remove(config.key_file, error);
   TOCSIN_RETURN_IF_ERROR(result);
   const Roster& roster = *result->roster;
+  TOCSIN_RETURN_IF_ERROR(check_saved_roster(config, roster, key.get_public_key()));
   TOCSIN_RETURN_IF_ERROR(create_private_directory(config.data_directory));
-  TOCSIN_RETURN_IF_ERROR(save_policies(
-      config, *result, roster.get_host(*roster.find_host(key.get_public_key())).site));
+  TOCSIN_RETURN_IF_ERROR(
+      save_policies(config, *result, roster.get_host(*roster.find_host(key.get_public_key()))));
   TOCSIN_RETURN_IF_ERROR(load_newest_roster(config) ? save_newer_roster(config, roster)
                                                     : save_first_roster(config, roster));
   return write_join_config(plan);
@@ -199,6 +237,7 @@ Result<> run_join(const JoinCommandOptions& arguments) {
   nlohmann::json report{{"changed", !is_running}, {"config", config_path.string()}};
   if (!is_running) TOCSIN_RETURN_IF_ERROR(enrol_host(options, enrolment, plan));
   TOCSIN_ASSIGN_OR_RETURN(identity, load_host_identity(config));
+  if (is_running) TOCSIN_RETURN_IF_ERROR(check_running_host(options, enrolment, identity));
   if (!options.skips_start && !is_running && is_packaged)
     TOCSIN_RETURN_IF_ERROR(start_packaged_agent());
   if (!options.skips_start && !is_running && !is_packaged) {

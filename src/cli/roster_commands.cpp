@@ -8,6 +8,7 @@
 #include "platform/local_socket.h"
 #include "roster/inventory.h"
 #include "roster/roster_update.h"
+#include "roster/supplement.h"
 #include "roster/unsigned_roster.h"
 
 namespace tocsin {
@@ -88,6 +89,19 @@ std::shared_ptr<const Roster> load_former_roster(const Config& config) {
   return newest;
 }
 
+// The rosters that the operator signs from one export differ only in their grants. The hosts would
+// keep the one with an issuer, or with more revisions. A host can still await its roster's grant.
+Result<> check_same_grant(const Roster& current, const Roster& roster) {
+  const Supplement* const supplement = roster.get_supplement();
+  if (current.get_supplement() == nullptr ||
+      (supplement != nullptr && supplement->grant == current.get_supplement()->grant))
+    return {};
+  return make_error(
+      "the fleet already has roster version={}, with another issuer or other terms. Sign the next "
+      "version from a new `tocsin roster export`, or from this file to keep its hosts",
+      roster.get_version());
+}
+
 // Checks `roster` against the host's current one, and saves it. Saving it again changes nothing.
 Result<> install_roster(const Config& config, const Roster& roster,
                         std::size_t allowed_removal_count) {
@@ -97,6 +111,8 @@ Result<> install_roster(const Config& config, const Roster& roster,
     TOCSIN_RETURN_IF_ERROR(check_roster_version((*current)->get_version(), roster.get_version()));
     TOCSIN_RETURN_IF_ERROR(
         check_roster_removals(**current, roster.list_hosts(), allowed_removal_count));
+  } else if (current) {
+    TOCSIN_RETURN_IF_ERROR(check_same_grant(**current, roster));
   }
   if (!current) {
     // After a change of operator_key no saved roster loads, but a running agent still uses one.

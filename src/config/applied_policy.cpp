@@ -8,8 +8,8 @@
 #include "overlay/types.h"
 
 // The file is kMagic, waited_ms (8 bytes), and fields that start with their length (4): the applied
-// policy, the newest one unless it is the same, the site, and each adoption's service, unit and
-// "1" or "0". The SHA-256 of all that follows.
+// policy, the newest one unless it is the same, the site, each adoption's service, unit and "1" or
+// "0", and optionally the host's key. The SHA-256 of all that follows.
 namespace tocsin {
 namespace {
 
@@ -55,6 +55,7 @@ Bytes encode_policy_state(const PolicyState& state) {
     append_field(encoding, adoption.unit);
     append_field(encoding, adoption.has_recorded_build ? "1" : "0");
   }
+  if (!state.host_key.empty()) append_field(encoding, state.host_key);
   return encoding.append(compute_sha256(encoding).as_bytes());
 }
 
@@ -70,10 +71,11 @@ Result<PolicyState> decode_policy_state(ByteView encoding) {
     TOCSIN_ASSIGN_OR_RETURN(field, reader.read_bytes(length, "field"));
     fields.emplace_back(field);
   }
-  if (fields.empty() || fields.size() % 3 != 0)
+  if (fields.size() < 3 || fields.size() % 3 == 2)
     return make_error("the saved policy has field_count={}", fields.size());
   PolicyState state{fields[0], fields[1].empty() ? fields[0] : fields[1], waited_ms, fields[2]};
-  for (std::size_t index = 3; index < fields.size(); index += 3)
+  if (fields.size() % 3 == 1) state.host_key = fields.back();
+  for (std::size_t index = 3; index + 2 < fields.size(); index += 3)
     state.adoptions[fields[index]] = {fields[index + 1], fields[index + 2] == "1"};
   return state;
 }
@@ -104,13 +106,19 @@ Result<> impose_policy(const Policy& policy, const PolicyState& state, Config& c
   return make_error("{}", fmt::join(errors, "; "));
 }
 
-Result<Config> load_config_with_policy(const Path& path) {
-  TOCSIN_ASSIGN_OR_RETURN(config, load_config(path));
+std::map<std::string, std::string> impose_saved_policy(Config& config) {
   const Result<PolicyState> state =
       read_file(get_policy_state_path(config), kMaxPolicyStateBytes).and_then(decode_policy_state);
-  if (!state) return config;
-  if (const Result<Policy> policy = decode_policy(state->applied_encoding, config.operator_key))
-    std::ignore = impose_policy(*policy, *state, config);
+  if (!state || !config.follows_policy) return {};
+  const Result<Policy> policy = decode_policy(state->applied_encoding, config.operator_key);
+  if (!policy) return {};
+  std::ignore = impose_policy(*policy, *state, config);
+  return policy->list_units(state->site);
+}
+
+Result<Config> load_config_with_policy(const Path& path) {
+  TOCSIN_ASSIGN_OR_RETURN(config, load_config(path));
+  impose_saved_policy(config);
   return config;
 }
 

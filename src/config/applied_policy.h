@@ -22,6 +22,7 @@ struct PolicyState {
   std::uint64_t waited_ms = 0;  // Of the newest policy's delay.
   std::string site;
   PolicyAdoptions adoptions;
+  Bytes host_key;  // Stages and adoptions hold only for the host that has saved them.
 
   bool operator==(const PolicyState&) const = default;
 };
@@ -37,7 +38,10 @@ inline constexpr std::size_t kMaxPolicyStateBytes = 4 * kMaxPolicyBytes;
 [[nodiscard]] Result<> impose_policy(const Policy& policy, const PolicyState& state,
                                      Config& config);
 
-// The services as the agent runs them. Without a valid and readable policy, it is load_config().
+// Imposes the saved policy in force on `config`, and returns the units that it names for this host,
+// by service name. Without a valid and readable policy, it changes nothing.
+std::map<std::string, std::string> impose_saved_policy(Config& config);
+// The services as the agent runs them.
 [[nodiscard]] Result<Config> load_config_with_policy(const Path& path);
 
 }  // namespace tocsin

@@ -52,6 +52,7 @@ Result<Duration> parse_delay(std::string_view text) {
 // An empty list would select everything, which a script's unset variable must not do.
 void read_names(TableReader& reader, std::string_view key, std::vector<std::string>& names) {
   reader.read_parsed_list(key, names, parse_name);
+  std::ranges::sort(names);
   if (reader.has_key(key) && names.empty() && !reader.has_errors())
     reader.report_error(key, "expected at least one name; omit the key to select all");
 }
@@ -118,7 +119,7 @@ void read_policy(TableReader& reader, Policy& policy) {
 }
 
 bool is_selected(const std::vector<std::string>& names, std::string_view name) {
-  return names.empty() || std::ranges::find(names, name) != names.end();
+  return names.empty() || std::binary_search(names.begin(), names.end(), name);
 }
 
 }  // namespace

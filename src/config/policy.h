@@ -11,6 +11,8 @@ namespace tocsin {
 
 inline constexpr std::size_t kMaxPolicyBytes = std::size_t{256} << 10;
 
+// The lists of sites and hosts in rules and stages are sorted.
+//
 // An unset member leaves the setting to earlier rules, and then to the host's own file.
 struct PolicyRule {
   std::string service;             // Empty: every service.

@@ -79,7 +79,11 @@ void Issuer::follow_foreign_roster(const Roster& roster) {
   const IssuerGrant& grant = roster.get_supplement()->grant;
   const bool is_next_version = roster.get_version() == registry_.roster_version + 1;
   // A restored disk does not know which tokens have been used or revoked since.
-  if (roster.get_version() == registry_.roster_version) {
+  const bool has_unknown_revision =
+      is_next_version &&
+      (roster.get_revision() > 1 || (grant.reviewed_revision > registry_.roster_revision &&
+                                     grant.reviewed_revision != UINT64_MAX));
+  if (roster.get_version() == registry_.roster_version || has_unknown_revision) {
     for (auto& [token_id, token] : registry_.tokens) token.is_revoked = 1;
   }
   // Another issuer, or none, may have served in between.
@@ -163,7 +167,7 @@ TimePoint Issuer::get_next_time() const {
   const Duration tick = get_grant().probation / kTicksPerProbation;
   Duration delay =
       std::min(kMaxIdleInterval, has_host_on_probation_ ? tick / 4 : get_grant().expiry / 4);
-  if (!pending_keys_.empty()) delay = kMinRevisionInterval / 10;
+  if (!pending_keys_.empty() || has_unsigned_revocation_) delay = kMinRevisionInterval / 10;
   return std::max(revision_time_, current_time_ + delay);
 }
 
@@ -348,9 +352,9 @@ Result<std::optional<Issuer::Revision>> Issuer::make_revision() {
     change.tick_count = 1;
 
   const std::vector<Registration*> entries = select_changes(change);
-  if (!pending_keys_.empty() || change.tick_count > 0)
-    revision_time_ = current_time_ + get_revision_interval();
-  if (entries.empty() && change.tick_count == 0) return std::nullopt;
+  const bool is_due = std::exchange(has_unsigned_revocation_, false) || change.tick_count > 0;
+  if (!pending_keys_.empty() || is_due) revision_time_ = current_time_ + get_revision_interval();
+  if (entries.empty() && !is_due) return std::nullopt;
 
   SupplementContent content = get_supplement_content(*roster_);
   ++content.revision;
@@ -406,6 +410,7 @@ Result<std::vector<std::string>> Issuer::revoke_token(const std::string& token_i
   if (token == registry_.tokens.end())
     return make_error("no token has id=\"{}\"; see `tocsin token list`", escape_bytes(token_id));
   token->second.is_revoked = 1;
+  has_unsigned_revocation_ = true;
   std::vector<std::string> names;
   for (auto& [key, entry] : registry_.hosts) {
     // A host that still waits for the roster is not admitted any more.

@@ -125,6 +125,8 @@ class Issuer {
   std::size_t counted_host_count_ = 0;
   bool has_host_on_probation_ = false;
   bool has_foreign_revision_ = false;
+  // Revoking a token causes a revision, by which the issuer recognises an earlier backup.
+  bool has_unsigned_revocation_ = false;
 
   std::set<PublicKey> pending_keys_;  // Those whose registration differs from the roster.
   // Of active hosts.

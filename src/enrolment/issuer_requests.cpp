@@ -80,7 +80,8 @@ Issuer::Objection Issuer::join_host(const PublicKey& key, const Endpoint& source
   const auto known = registry_.hosts.find(key);
   const bool is_member =
       known != registry_.hosts.end() && known->second.state == HostState::Active &&
-      known->second.host.name == host.name && known->second.host.site == host.site;
+      known->second.host.name == host.name && known->second.host.site == host.site &&
+      (known->second.host.is_intermittent || !host.is_intermittent);
   // A repeated request does not use the token again.
   if (const std::string fault = find_token_fault(token);
       !fault.empty() && !(is_member && known->second.token_id == token_id && token.is_revoked == 0))

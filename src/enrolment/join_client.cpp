@@ -61,6 +61,11 @@ class JoinClient {
                       error.message);
   }
 
+  // Without a token secret the request is a renewal, which changes nothing for an unknown key.
+  bool is_issuer_answering() {
+    return start_listening() && !request_admission(false) && reply_.has_value();
+  }
+
  private:
   // The cipher needs a roster, and that needs any signature.
   [[nodiscard]] Result<RosterPointer> make_roster(const std::vector<RosterHost>& hosts) const {
@@ -184,7 +189,8 @@ class JoinClient {
     TOCSIN_ASSIGN_OR_RETURN(supplement, fetch_document(DocumentKind::Supplement, is_local));
     TOCSIN_ASSIGN_OR_RETURN(roster, Roster::add_supplement(base, std::move(supplement)));
     TOCSIN_ASSIGN_OR_RETURN(index, roster->get_host_index(key_.get_public_key()));
-    if (roster->get_host(index).name != options_.name)
+    if (const RosterHost host = roster->get_host(index);
+        host.name != options_.name || (options_.is_intermittent && !host.is_intermittent))
       return make_error("the peer's roster is old");
     TOCSIN_ASSIGN_OR_RETURN(newest_policy, fetch_document(DocumentKind::Policy, is_local));
     TOCSIN_ASSIGN_OR_RETURN(applied_policy, fetch_document(DocumentKind::AppliedPolicy, is_local));
@@ -213,6 +219,13 @@ Result<JoinResult> join_fleet(const JoinToken& token, const PrivateKey& host_key
   Result<JoinResult> result = client.join_fleet();
   may_be_admitted = client.may_be_admitted();
   return result;
+}
+
+bool is_issuer_answering(JoinToken token) {
+  token.secret.clear();
+  const Result<PrivateKey> key = PrivateKey::from_seed(generate_random_bytes(kKeySeedBytes));
+  const JoinOptions options{.port = 0, .timeout = kMinPeerTimeout};
+  return key && JoinClient(token, *key, options).is_issuer_answering();
 }
 
 }  // namespace tocsin

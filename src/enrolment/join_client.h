@@ -24,5 +24,7 @@ struct JoinResult {
 // After an error, `may_be_admitted` is false only if the issuer does not have the key.
 [[nodiscard]] Result<JoinResult> join_fleet(const JoinToken& token, const PrivateKey& host_key,
                                             const JoinOptions& options, bool& may_be_admitted);
+// Whether the token's issuer runs and is still authorised. It blocks for up to 2 s.
+[[nodiscard]] bool is_issuer_answering(JoinToken token);
 
 }  // namespace tocsin

@@ -16,6 +16,13 @@ Config make_config(const std::string& tables) {
                    std::filesystem::temp_directory_path() / "tocsin.toml"));
 }
 
+TEST(Policy, names_of_a_stage_are_sorted_for_the_search) {
+  const Policy policy = require_value(parse_text("stage = [{ hosts = ['d', 'b', 'a'] }]"));
+  EXPECT_THAT(policy.stages.at(0).hosts, testing::ElementsAre("a", "b", "d"));
+  EXPECT_TRUE(policy.find_stage({"d"}));
+  EXPECT_FALSE(policy.find_stage({"c"}));
+}
+
 TEST(Policy, names_the_line_key_and_value_of_each_mistake) {
   const std::pair<std::string, std::string> cases[] = {
       {"rule = [{ mode = 'block' }]", R"(policy.toml:2: rule.mode="block")"},

@@ -247,6 +247,30 @@ TEST_F(IssuerTest, next_roster_keeps_only_the_hosts_that_the_operator_has_not_se
     EXPECT_TRUE(std::holds_alternative<Refusal>(send_renewal(make_counted_host(index))));
 }
 
+TEST_F(IssuerTest, next_roster_voids_the_tokens_only_of_a_backup_that_lacks_a_revocation) {
+  start_with_token(3);
+  const IssuerRegistry backup = issuer_->get_registry();
+  const Bytes other_secret = require_value(issuer_->create_token("site-0", 1, 1h)).secret;
+  require_value(issuer_->revoke_token(compute_token_id(secret_), false));
+  run_for(1s);
+  const RosterPointer next =
+      make_issued_roster(3, {.reviewed_revision = get_roster().get_revision()}, 2);
+  issuer_->set_roster(next);
+  EXPECT_EQ(
+      issuer_->find_token_fault(issuer_->get_registry().tokens.at(compute_token_id(other_secret))),
+      "");
+  start_issuer(next, backup);
+  EXPECT_EQ(issuer_->find_token_fault(issuer_->get_registry().tokens.begin()->second), "revoked");
+}
+
+TEST_F(IssuerTest, backup_that_lacks_a_revision_of_the_next_roster_has_no_valid_token) {
+  start_with_token(3);
+  const RosterPointer next = make_issued_roster(3, {.reviewed_revision = 1}, 2);
+  start_issuer(require_value(Roster::add_supplement(next, sign_revision(next, [](auto&) {}))),
+               IssuerRegistry(issuer_->get_registry()));
+  EXPECT_EQ(issuer_->find_token_fault(issuer_->get_registry().tokens.begin()->second), "revoked");
+}
+
 TEST_F(IssuerTest, next_roster_undoes_only_the_removals_that_the_operator_has_seen) {
   start_with_token(8);
   const auto remove_host = [&](std::size_t index) {

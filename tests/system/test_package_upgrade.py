@@ -12,6 +12,7 @@ from tests.system.systemd_host import create_systemd_host
 from tests.system.test_adopt import adopt_store, send_request
 from tests.system.test_attachment_changes import end_lease
 from tests.system.test_package_conversion import wrap_example
+from tests.system.test_packaged_join import create_hosts  # noqa: F401
 from tests.system.test_redis_attached import PORT, UNIT, assert_answers_ping, open_connection
 from tests.system.test_unchecked_starts import adopt_redis, raise_alert
 from toys.redis_module import commands
@@ -116,3 +117,21 @@ def test_rollback_leaves_no_gate_that_the_old_version_cannot_open(
         host.run_shell("dpkg --no-triggers --remove tocsin; systemctl restart store")
         host.wait_until_unloaded()
         assert wait_until(lambda: send_request(host, "ping")) == "ok"
+
+
+def test_joined_host_runs_after_a_rollback_and_the_next_upgrade(
+    create_hosts, previous_package_path, package_path  # noqa: F811
+):
+    issuer, host = create_hosts(2)
+    host.run("join", issuer.run("token", "create").stdout, "--name", "second")
+    config = host.config_path.read_text()
+    issuer.run_shell(
+        """cd /run; tocsin roster show >inventory.csv
+        tocsin roster build inventory.csv --version 2 -o roster.json
+        tocsin roster sign roster.json --key operator.key; tocsin roster apply roster.signed"""
+    )
+    host.wait_for_status(lambda status: status["roster_version"] == 2)
+    install_package(host, previous_package_path)
+    host.wait_for_status(lambda status: status["serving"] and not status["warnings"])
+    install_package(host, package_path)
+    assert host.config_path.read_text() == config

@@ -201,3 +201,18 @@ def test_host_that_joins_during_a_roll_out_starts_with_the_policy_in_force(fleet
     host.run("config", "reload")
     wait_for_policy(host, 0, "ignored")
     assert get_settings(host)[1] == "hold"
+
+
+def test_canarys_backup_applies_its_version_on_no_other_host(create_cluster):
+    cluster = create_cluster(3)
+    canary, host, _ = cluster
+    cluster.start()
+    apply_policy(cluster, "version = 1")
+    wait_for_policy(host, 1, "in force")
+    apply_policy(cluster, 'version = 2\n[[stage]]\nhosts = ["host-2", "host-0"]')
+    wait_for_policy(canary, 2, "in force")
+    wait_for_policy(host, 1, "not in a stage")
+    host.stop(signal.SIGTERM)
+    (host.data_directory / "policy").write_bytes((canary.data_directory / "policy").read_bytes())
+    cluster.start([host])
+    wait_for_policy(host, 1, "not in a stage")

@@ -85,6 +85,29 @@ Result<> detach_removed_unit(const loader_wire::Response& unit, const AdoptionCo
   return call_loader(config.loader_socket, request).map([](const LoaderReply&) {});
 }
 
+// Fails if the unit would stay attached under `text`, or be attached again at once.
+Result<> check_detachable(const std::string& text, const loader_wire::Response& unit,
+                          const Path& config_path) {
+  TOCSIN_ASSIGN_OR_RETURN(config, parse_config(text, config_path));
+  if (find_unit_service(config, unit) != nullptr) {
+    return make_error("{} has another table for unit={}; remove it", config_path.native(),
+                      unit.unit());
+  }
+  const std::map<std::string, std::string> units = impose_saved_policy(config);
+  if (units.empty()) return {};
+  const Result<loader_wire::Response> current = check_unit(config.loader_socket, unit.unit());
+  if (!current && is_uninstalled_unit_error(current.error())) return {};
+  const bool is_pending =
+      current && has_cgroup_processes(current->cgroup_directory()) &&
+      std::ranges::any_of(units, [&](const auto& entry) {
+        return entry.second == current->unit() && !get_service_config(config, entry.first);
+      });
+  if (!is_pending && find_unit_service(config, unit) == nullptr) return {};
+  return make_error(
+      "the fleet's policy adopts unit={}; change it, or set follow_policy = false in {}",
+      unit.unit(), config_path.native());
+}
+
 }  // namespace
 
 Result<AdoptionPlan> plan_adoption(const std::string& unit_name, const AdoptionChoices& choices,
@@ -114,8 +137,19 @@ Result<AdoptionPlan> plan_adoption(const std::string& unit_name, const AdoptionC
   plan.may_be_idle = unit.is_activated();
   plan.observing_table = format_service_table(plan, choices, GuardMode::Observe);
   TOCSIN_ASSIGN_OR_RETURN(text, read_file(config_path));
-  TOCSIN_RETURN_IF_ERROR(
+  TOCSIN_ASSIGN_OR_RETURN(
+      new_config,
       parse_config(append_unit_table(text, plan.unit_name, plan.service_table), config.path));
+  impose_saved_policy(new_config);
+  const ServiceConfig* const service = find_unit_service(new_config, unit);
+  if (service == nullptr || service->guard.mode == choices.mode.value_or(GuardMode::Observe))
+    return plan;
+  if (choices.mode) {
+    return make_error(
+        R"(the fleet's policy sets mode="{}" for service={}; change it, or omit --mode)",
+        to_string(service->guard.mode), plan.service_name);
+  }
+  plan.policy_mode = service->guard.mode;
   return plan;
 }
 
@@ -161,22 +195,18 @@ Result<std::string> undo_adoption(const std::string& unit_name, const AdoptionCo
   ignore_stop_signals();
 
   const ServiceConfig* const service = config ? find_unit_service(*config, unit) : nullptr;
+  Result<std::string> new_text = text;
   if (service != nullptr || has_unit_table(text, name)) {
-    TOCSIN_ASSIGN_OR_RETURN(new_text,
-                            remove_unit_table(text, name, service != nullptr ? service->name : "",
-                                              context.config_path));
-    TOCSIN_RETURN_IF_ERROR(write_config(context.config_path, new_text));
+    new_text =
+        remove_unit_table(text, name, service != nullptr ? service->name : "", context.config_path);
   }
+  TOCSIN_RETURN_IF_ERROR(new_text);
+  TOCSIN_RETURN_IF_ERROR(check_detachable(*new_text, unit, context.config_path));
+  if (*new_text != text) TOCSIN_RETURN_IF_ERROR(write_config(context.config_path, *new_text));
   const Result<> result = detach_removed_unit(unit, context);
-  if (!result) TOCSIN_RETURN_IF_ERROR(write_config(context.config_path, text));
-  if (const Result<Config> imposed = load_config_with_policy(context.config_path);
-      result && imposed && find_unit_service(*imposed, unit) != nullptr) {
-    if (const Result<Config> own = load_config(context.config_path);
-        own && find_unit_service(*own, unit) != nullptr)
-      return make_error("{} has another table for unit={}", context.config_path.native(), name);
-    return make_error(
-        "the fleet's policy adopts unit={}; change it, or set follow_policy = false in {}", name,
-        context.config_path.native());
+  if (!result && *new_text != text) {
+    TOCSIN_RETURN_IF_ERROR(write_config(context.config_path, text));
+    std::ignore = context.reload_agent();
   }
   return result.map([&] { return name; });
 }

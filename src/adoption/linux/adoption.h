@@ -26,9 +26,10 @@ struct AdoptionChoices {
 struct AdoptionPlan {
   std::string unit_name;  // With its suffix, and without an alias.
   std::string service_name;
-  std::string service_table;    // TOML. Empty if the configuration has the unit already.
-  std::string observing_table;  // The same in observe mode.
-  bool may_be_idle = false;     // A socket unit starts it, so it needs no process.
+  std::string service_table;             // TOML. Empty if the configuration has the unit already.
+  std::string observing_table;           // The same in observe mode.
+  bool may_be_idle = false;              // A socket unit starts it, so it needs no process.
+  std::optional<GuardMode> policy_mode;  // Set if the fleet's policy overrides the table's.
 };
 
 // Changes nothing. Fails if the unit does not run, or this kernel cannot attach to it.
@@ -38,6 +39,7 @@ struct AdoptionPlan {
 // Idempotent. After a failure the configuration is as it was.
 [[nodiscard]] Result<> apply_adoption(const AdoptionPlan& plan, const AdoptionContext& context);
 // Idempotent, and needs no agent. Returns the unit's full name, once nothing is attached to it.
+// After a failure the configuration is as it was.
 [[nodiscard]] Result<std::string> undo_adoption(const std::string& unit_name,
                                                 const AdoptionContext& context);
 

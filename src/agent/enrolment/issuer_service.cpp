@@ -27,6 +27,10 @@ IssuerService::IssuerService(const EnrolmentContext& context, const RosterUpdate
       on_revision_(std::move(on_revision)),
       timer_(context.io_context) {}
 
+IssuerService::~IssuerService() {
+  if (is_authorised_ && issuer_) save_state();
+}
+
 // A damaged file is set aside. That voids the tokens, and the roster supplies the hosts.
 Result<IssuerRegistry> IssuerService::load_registry() const {
   const Path path = get_registry_path(context_.config);
@@ -70,6 +74,8 @@ void IssuerService::set_roster(const RosterPointer& roster) {
     if (registry)
       issuer_.emplace(key, std::move(*registry), roster, make_handlers(), get_current_time());
   }
+  // A saved registry that is two versions behind loses its tokens and expired hosts.
+  if (issuer_ && issuer_->get_registry().roster_version != saved_roster_version_) save_state();
   schedule_run();
 }
 
@@ -144,6 +150,7 @@ void IssuerService::save_revision() {
 // A write replaces a waiting one, so each includes the unsaved roster.
 void IssuerService::save_state(BackgroundWriter::ResultHandler handler) {
   save_time_ = get_current_time() + kSaveInterval;
+  saved_roster_version_ = issuer_->get_registry().roster_version;
   saved_run_time_ms_ = issuer_->get_registry().run_time_ms;
   context_.submit_write(
       "the issuer's registry",

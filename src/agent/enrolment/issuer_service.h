@@ -16,6 +16,8 @@ class IssuerService {
   // a second revision with its number would replace it, or be replaced.
   IssuerService(const EnrolmentContext& context, const RosterUpdates& updates,
                 RevisionHandler on_revision);
+  // Saves the registry.
+  ~IssuerService();
 
   void set_roster(const RosterPointer& roster);
   void handle_message(const PublicKey& sender, const Endpoint& source,
@@ -48,6 +50,7 @@ class IssuerService {
   std::optional<Issuer::Revision> unsaved_revision_;
   std::string error_;
   TimePoint save_time_;  // Of the next periodic one.
+  std::uint64_t saved_roster_version_ = 0;
   std::uint64_t saved_run_time_ms_ = 0;
   TimePoint run_time_ = overlay::kNever;
   asio::steady_timer timer_;

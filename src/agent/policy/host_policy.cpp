@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "agent/policy/unit_probe.h"
 #include "config/host_identity.h"
 #include "enrolment/roster_updates.h"
 #include "platform/clock.h"
@@ -46,24 +45,35 @@ Result<PolicyState> read_policy_state(const Path& path) {
   return PolicyState();
 }
 
-// The backup is written first, so it wins unless it has an older version.
-Result<PolicyState> restore_policy_state(const Config& config) {
+// The backup is written first, so it wins unless it has an older version. Another host's data
+// directory supplies only the newest policy, because that host may be in another stage. If the
+// backup is that host's too, this host is its clone and starts from its state.
+Result<PolicyState> restore_policy_state(const Config& config, ByteView host_key) {
   const Path path = get_policy_state_path(config);
-  TOCSIN_ASSIGN_OR_RETURN(state, read_policy_state(path));
+  TOCSIN_ASSIGN_OR_RETURN(saved_state, read_policy_state(path));
   const auto get_versions = [&](const PolicyState& entry) {
     return std::pair(
         verify_policy(entry.applied_encoding, config.operator_key).value_or(SignedPolicy()).version,
         verify_policy(entry.newest_encoding, config.operator_key).value_or(SignedPolicy()).version);
   };
-  Result<PolicyState> backup =
-      read_file(get_backup_path(config, path), kMaxPolicyStateBytes).and_then(decode_policy_state);
-  if (!backup || *backup == state || get_versions(*backup).second == 0 ||
-      get_versions(*backup) < get_versions(state))
-    return state;
+  const PolicyState backup = read_file(get_backup_path(config, path), kMaxPolicyStateBytes)
+                                 .and_then(decode_policy_state)
+                                 .value_or(PolicyState());
+  PolicyState state = saved_state;
+  if (!state.host_key.empty() && state.host_key != host_key && state.host_key != backup.host_key) {
+    state = backup;
+    if (get_versions(saved_state).second > get_versions(backup).second) {
+      state.newest_encoding = saved_state.newest_encoding;
+      state.waited_ms = 0;
+    }
+  } else if (get_versions(backup).second != 0 && get_versions(backup) >= get_versions(state)) {
+    state = backup;
+  }
+  if (state == saved_state) return state;
   // The loader and the commands read this file.
-  if (const Result<> result = write_file_atomically(path, encode_policy_state(*backup)); !result)
+  if (const Result<> result = write_file_atomically(path, encode_policy_state(state)); !result)
     spdlog::error("cannot restore the policy: {}", result.error().message);
-  return backup;
+  return state;
 }
 
 }  // namespace
@@ -80,7 +90,8 @@ HostPolicy::~HostPolicy() {
 }
 
 Result<> HostPolicy::load_state() {
-  TOCSIN_ASSIGN_OR_RETURN(state, restore_policy_state(context_.config));
+  TOCSIN_ASSIGN_OR_RETURN(
+      state, restore_policy_state(context_.config, context_.get_own_host().public_key.get_bytes()));
   if (const auto newest = verify_policy(state.newest_encoding, operator_key_)) {
     set_newest_policy(state.newest_encoding, newest->version);
     arrival_time_ -= std::chrono::milliseconds(state.waited_ms);
@@ -229,7 +240,7 @@ void HostPolicy::review_policy() {
   if (phase_ == Phase::Refused) review_time = due_time_;
   if (!settings_.state.adoptions.empty())
     review_time = std::min(review_time, current_time + kProbeInterval);
-  if (!absence_reasons_.empty() && !probe_)
+  if (!probe_ && !list_probed_names().empty())
     review_time = std::min(review_time, std::max(probe_time_, current_time + 1s));
   schedule_call(timer_, review_time, [this] { review_policy(); });
 }
@@ -303,7 +314,7 @@ void HostPolicy::refuse_policy(const std::string& reason) {
 
 bool HostPolicy::update_adoptions() {
   if (!settings_.policy || !context_.config.follows_policy) {
-    absence_reasons_.clear();
+    absences_.clear();
     return false;
   }
   PolicyState state = settings_.state;
@@ -323,9 +334,9 @@ bool HostPolicy::update_adoptions() {
   const auto is_absent = [&](const std::string& name) {
     return units.contains(name) && !get_service_config(context_.config, name);
   };
-  std::erase_if(absence_reasons_, [&](const auto& entry) { return !is_absent(entry.first); });
+  std::erase_if(absences_, [&](const auto& entry) { return !is_absent(entry.first); });
   for (const auto& [name, unit] : units) {
-    if (is_absent(name)) absence_reasons_.try_emplace(name, "it has not been looked for yet");
+    if (is_absent(name)) absences_.try_emplace(name, Absence{"it has not been looked for yet"});
   }
   if (state == settings_.state || get_current_time() < retry_time_) return false;
   change_settings({settings_.policy, state}, [this](const Result<>& result) {
@@ -336,46 +347,69 @@ bool HostPolicy::update_adoptions() {
   return true;
 }
 
+std::set<std::string> HostPolicy::list_probed_names() const {
+  std::set<std::string> names;
+  if (!context_.config.follows_policy) return names;
+  for (const auto& [name, absence] : absences_) names.insert(name);
+  for (const auto& [name, adoption] : settings_.state.adoptions) {
+    if (!services_.is_running(name) &&
+        (!running_times_.contains(name) || !has_run_recently(name)) &&
+        find_unit_table(services_.get_file_config(), adoption.unit) == nullptr)
+      names.insert(name);
+  }
+  return names;
+}
+
 void HostPolicy::probe_next_unit() {
-  if (probe_ || pending_save_count_ > 0 || absence_reasons_.empty()) return;
+  if (probe_ || pending_save_count_ > 0) return;
+  const std::set<std::string> names = list_probed_names();
+  if (names.empty()) return;
   if (unprobed_names_.empty() && get_current_time() >= probe_time_) {
     probe_time_ = get_current_time() + kProbeInterval;
-    for (const auto& [name, reason] : absence_reasons_) unprobed_names_.push_back(name);
+    unprobed_names_.assign(names.begin(), names.end());
   }
-  std::erase_if(unprobed_names_,
-                [&](const auto& name) { return !absence_reasons_.contains(name); });
+  std::erase_if(unprobed_names_, [&](const auto& name) { return !names.contains(name); });
   if (unprobed_names_.empty()) return;
   const std::string name = std::move(unprobed_names_.back());
   unprobed_names_.pop_back();
   const std::string unit = settings_.policy->list_units(settings_.state.site)[name];
-  probe_ = probe_unit(
-      context_.io_context, context_.config, unit,
-      [this, name, unit](const Result<std::string>& result) { finish_probe(name, unit, result); });
+  probe_ =
+      probe_unit(context_.io_context, context_.config, unit,
+                 [this, name, unit](const UnitProbe& result) { finish_probe(name, unit, result); });
 }
 
 void HostPolicy::finish_probe(const std::string& name, const std::string& unit,
-                              const Result<std::string>& result) {
+                              const UnitProbe& result) {
   // The probe owns the arguments.
   const std::shared_ptr<void> probe = std::exchange(probe_, nullptr);
   schedule_review();
-  if (!absence_reasons_.contains(name)) return;
+  if (!list_probed_names().contains(name)) return;
   if (is_changing_ || services_.is_being_configured()) return unprobed_names_.push_back(name);
-  std::string& reason = absence_reasons_.at(name);
-  if (!result) {
-    reason = result.error().message;
-    return;
-  }
-  for (const ServiceConfig& service : context_.config.services) {
-    if (service.target.unit != *result && service.target.unit != unit) continue;
-    reason = fmt::format("this host protects it as service={}", service.name);
-    return;
-  }
   Settings settings = settings_;
+  if (!absences_.contains(name)) {
+    if (result.state != UnitState::NotInstalled) return;
+    settings.state.adoptions.erase(name);
+    return change_settings(std::move(settings), [this, name, result](const Result<>& change) {
+      if (change) absences_[name] = {result.error, result.state};
+    });
+  }
+  Absence& absence = absences_.at(name) = {result.error, result.state};
+  if (result.state != UnitState::Running) return;
+  for (const ServiceConfig& service : context_.config.services) {
+    if (service.target.unit != result.unit && service.target.unit != unit) continue;
+    absence.reason = fmt::format(
+        "this host protects it as service={}, which the other hosts' alerts do not name; rename it "
+        "in {}",
+        service.name, context_.config.path.string());
+    return;
+  }
+  absence = {"it is being adopted"};
   settings.state.adoptions[name] = {unit};
   change_settings(std::move(settings), [this, name, unit](const Result<>& change) {
     if (change && get_service_config(context_.config, name))
       return context_.events.write_event("unit_adopted", {{"service", name}, {"unit", unit}});
-    absence_reasons_[name] = change ? "the host has too many services" : change.error().message;
+    absences_[name] = {change ? "the host has too many services" : change.error().message,
+                       UnitState::Running};
   });
 }
 
@@ -398,6 +432,7 @@ void HostPolicy::change_settings(Settings settings, CompletionHandler handler) {
 void HostPolicy::save_state() {
   const TimePoint current_time = get_current_time();
   PolicyState state = settings_.state;
+  state.host_key = context_.get_own_host().public_key.get_bytes();
   state.newest_encoding = *newest_.encoding;
   state.waited_ms = (current_time - arrival_time_) / 1ms;
   is_saved_ = true;
@@ -426,8 +461,8 @@ void HostPolicy::save_state() {
 nlohmann::json HostPolicy::describe_policy() const {
   const TimePoint current_time = get_current_time();
   nlohmann::json absent_units = nlohmann::json::array();
-  for (const auto& [name, reason] : absence_reasons_)
-    absent_units.push_back({{"service", name}, {"reason", reason}});
+  for (const auto& [name, absence] : absences_)
+    absent_units.push_back({{"service", name}, {"reason", absence.reason}});
   const bool is_in_force = settings_.policy && context_.config.follows_policy;
   return {{"version", is_in_force ? applied_.id.version : 0},
           {"newest_version", newest_.id.version},
@@ -438,8 +473,21 @@ nlohmann::json HostPolicy::describe_policy() const {
           {"absent_units", absent_units}};
 }
 
+std::vector<std::string> HostPolicy::list_unprotected_services() const {
+  std::vector<std::string> names;
+  for (const auto& [name, absence] : absences_) {
+    if (absence.state == UnitState::Running) names.push_back(name);
+  }
+  return names;
+}
+
 std::vector<std::string> HostPolicy::list_warnings() const {
   std::vector<std::string> warnings;
+  for (const auto& [name, absence] : absences_) {
+    if (absence.state == UnitState::Running || absence.state == UnitState::Unknown)
+      warnings.push_back(
+          fmt::format("the policy's service={} is not adopted: {}", name, absence.reason));
+  }
   if (!refusal_.empty())
     warnings.push_back(
         fmt::format("policy version={} is refused: {}", newest_.id.version, refusal_));

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <set>
+
 #include "agent/enrolment/enrolment_context.h"
+#include "agent/policy/unit_probe.h"
 #include "config/applied_policy.h"
 #include "overlay/documents/document_store.h"
 
@@ -10,7 +13,8 @@ namespace tocsin {
 // DATA/policy and its backup. Not thread-safe.
 //
 // The newest one comes into force when its stage's delay has passed and the services accept it.
-// Its units are adopted afterwards, one at a time, and looked for again while they do not run.
+// Its units are adopted afterwards, one at a time, and looked for again while they do not run. An
+// adoption ends when its unit is uninstalled.
 class HostPolicy {
  public:
   using CompletionHandler = std::function<void(const Result<>&)>;
@@ -58,6 +62,8 @@ class HostPolicy {
     return kind == overlay::DocumentKind::Policy ? newest_ : applied_;
   }
   [[nodiscard]] nlohmann::json describe_policy() const;
+  // The policy's services whose units run here, and are not adopted under those names.
+  [[nodiscard]] std::vector<std::string> list_unprotected_services() const;
   [[nodiscard]] std::vector<std::string> list_warnings() const;
 
  private:
@@ -65,6 +71,11 @@ class HostPolicy {
   struct Settings {
     std::optional<Policy> policy;
     PolicyState state;
+  };
+  // Why a unit that the policy names is not adopted.
+  struct Absence {
+    std::string reason;
+    UnitState state = UnitState::Stopped;
   };
 
   [[nodiscard]] Document make_applied_document(const Bytes& encoding, const Policy& policy) const;
@@ -76,9 +87,10 @@ class HostPolicy {
   bool apply_missed_policy();
   bool apply_newest_policy();
   bool update_adoptions();
+  // The absent services, and the adopted ones that have stopped.
+  [[nodiscard]] std::set<std::string> list_probed_names() const;
   void probe_next_unit();
-  void finish_probe(const std::string& name, const std::string& unit,
-                    const Result<std::string>& result);
+  void finish_probe(const std::string& name, const std::string& unit, const UnitProbe& result);
   // Keeps the previous settings if the services refuse the new ones.
   void change_settings(Settings settings, CompletionHandler handler);
   void refuse_policy(const std::string& reason);
@@ -110,7 +122,7 @@ class HostPolicy {
   TimePoint save_time_;
   std::vector<CompletionHandler> review_handlers_;
 
-  std::map<std::string, std::string> absence_reasons_;  // By service name.
+  std::map<std::string, Absence> absences_;  // By service name.
   std::vector<std::string> unprobed_names_;
   std::shared_ptr<void> probe_;
   TimePoint probe_time_;

@@ -77,11 +77,13 @@ Result<json> change_unit(const AdoptOptions& options, const std::string& unit_na
   if (!options.mode_name.empty()) choices.mode = parse_guard_mode(options.mode_name).value();
   TOCSIN_ASSIGN_OR_RETURN(plan, plan_adoption(unit_name, choices, context.config_path));
   if (options.should_apply) TOCSIN_RETURN_IF_ERROR(apply_adoption(plan, context));
-  return json{{"unit", plan.unit_name},
+  json report{{"unit", plan.unit_name},
               {"service", plan.service_name},
               {"service_table", plan.service_table},
               {"applied", options.should_apply},
               {"changed", options.should_apply && !plan.service_table.empty()}};
+  if (plan.policy_mode) report["policy_mode"] = to_string(*plan.policy_mode);
+  return report;
 }
 
 void print_unit(const AdoptOptions& options, const json& report) {
@@ -94,6 +96,8 @@ void print_unit(const AdoptOptions& options, const json& report) {
   if (table.empty())
     return fmt::print("{} is already adopted as {}.\n", get_text("unit"), get_text("service"));
   fmt::print("# {}\n{}\n", options.config_path, table);
+  if (report.contains("policy_mode"))
+    fmt::print("The fleet's policy overrides that with mode = \"{}\".\n", get_text("policy_mode"));
   if (options.should_apply) {
     fmt::print("Applied. Use the service once, then run: tocsin service test {}\n",
                get_text("service"));

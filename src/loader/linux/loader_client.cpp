@@ -115,6 +115,12 @@ Result<loader_wire::Response> check_unit(const Path& socket_path, const std::str
   });
 }
 
+// SystemdClient::locate_unit() makes these errors.
+bool is_uninstalled_unit_error(const Error& error) {
+  return error.message.ends_with(" has the load state not-found") ||
+         error.message.ends_with(" has the load state masked");
+}
+
 struct LoaderCall::Connection : std::enable_shared_from_this<Connection> {
   explicit Connection(asio::io_context& io_context) : socket(io_context) {}
 

@@ -38,6 +38,8 @@ struct LoaderReply {
 // Asks for the unit's full name and its cgroup. Blocks until the reply.
 [[nodiscard]] Result<loader_wire::Response> check_unit(const Path& socket_path,
                                                        const std::string& unit_name);
+// Whether that request has failed because the unit has no process, and is masked or has no file.
+[[nodiscard]] bool is_uninstalled_unit_error(const Error& error);
 
 // One request that does not block. Handlers run from the event loop only, never after destruction,
 // and may destroy the object. Not thread-safe.

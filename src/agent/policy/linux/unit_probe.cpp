@@ -7,8 +7,7 @@
 namespace tocsin {
 
 std::shared_ptr<void> probe_unit(asio::io_context& io_context, const Config& config,
-                                 const std::string& unit,
-                                 std::function<void(Result<std::string>)> handler) {
+                                 const std::string& unit, std::function<void(UnitProbe)> handler) {
   loader_wire::Request request;
   request.set_action(loader_wire::Request::CHECK);
   request.mutable_service()->set_name("adoption");
@@ -16,11 +15,15 @@ std::shared_ptr<void> probe_unit(asio::io_context& io_context, const Config& con
   return std::make_shared<LoaderCall>(
       io_context, config.loader_socket, request,
       [handler = std::move(handler)](const Result<LoaderReply>& reply) {
-        if (!reply) return handler(forward_error(reply));
+        if (!reply) {
+          return handler({is_uninstalled_unit_error(reply.error()) ? UnitState::NotInstalled
+                                                                   : UnitState::Unknown,
+                          reply.error().message});
+        }
         const loader_wire::Response& response = reply->response;
         if (has_cgroup_processes(response.cgroup_directory()) || is_template_unit(response.unit()))
-          return handler(response.unit());
-        handler(make_error("it does not run"));
+          return handler({UnitState::Running, "", response.unit()});
+        handler({UnitState::Stopped, "it does not run"});
       });
 }
 
