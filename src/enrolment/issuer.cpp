@@ -33,6 +33,13 @@ bool is_same_host(RosterHost first, const RosterHost& second) {
   return end_probation(first) == end_probation(second);
 }
 
+// `roster` is newer than `registry`. The next version tells which revision the operator has seen.
+bool has_missed_revision(const IssuerRegistry& registry, const Roster& roster) {
+  if (roster.get_version() == registry.roster_version || roster.get_revision() > 1) return true;
+  const std::uint64_t reviewed_revision = roster.get_supplement()->grant.reviewed_revision;
+  return reviewed_revision > registry.roster_revision && reviewed_revision != UINT64_MAX;
+}
+
 }  // namespace
 
 Issuer::Issuer(PrivateKey key, IssuerRegistry registry, const RosterPointer& roster,
@@ -79,11 +86,7 @@ void Issuer::follow_foreign_roster(const Roster& roster) {
   const IssuerGrant& grant = roster.get_supplement()->grant;
   const bool is_next_version = roster.get_version() == registry_.roster_version + 1;
   // A restored disk does not know which tokens have been used or revoked since.
-  const bool has_unknown_revision =
-      is_next_version &&
-      (roster.get_revision() > 1 || (grant.reviewed_revision > registry_.roster_revision &&
-                                     grant.reviewed_revision != UINT64_MAX));
-  if (roster.get_version() == registry_.roster_version || has_unknown_revision) {
+  if (has_missed_revision(registry_, roster)) {
     for (auto& [token_id, token] : registry_.tokens) token.is_revoked = 1;
   }
   // Another issuer, or none, may have served in between.
