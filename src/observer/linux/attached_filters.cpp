@@ -85,6 +85,7 @@ AttachedFilters::AttachedFilters(Path cgroup_directory, ModuleHolds holds,
 }
 
 void AttachedFilters::set_filters(FilterUpdate update) {
+  if (update.keeps_other_filters && update.filters.filters.empty() && update_) return;
   // An update follows a proof, and the service is unprotected or stopped until it is complete.
   if (!update.filters.filters.empty() && !boost_) boost_.emplace(gettid());
   if (update.keeps_other_filters && update_) update.filters.filters.merge(update_->filters.filters);

@@ -46,7 +46,10 @@ void ObserverClient::open_channel() {
   channel_.assign(socket->release());
   channel_.non_blocking(true);
   send_request(settings_);
-  if (filters_) send_filter_update({.filters = *filters_});
+  // A new observer keeps its predecessor's holds until its first update. Filters that need a build
+  // would never follow, because a held process gets none.
+  send_filter_update(
+      {.filters = filters_.value_or(ExecutionFilterSet()), .keeps_other_filters = !filters_});
   channel_.async_wait(asio::posix::descriptor_base::wait_read,
                       bind_method(&ObserverClient::receive_event));
 }
