@@ -160,12 +160,15 @@ void add_verdict_details(const Agent& agent, std::size_t max_bytes,
 
 void add_detached_services(const Agent& agent, const PortSet& unprotected_ports,
                            std::size_t max_bytes, fleet_wire::SelfReport& report) {
+  std::vector<std::string> names = agent.get_policy().list_unprotected_services();
   for (const fleet_wire::DetachedService& service : agent.get_incidents().get_detached_services()) {
     const Protocol protocol = service.is_udp() ? Protocol::Udp : Protocol::Tcp;
-    if (agent.find_service(service.name()) != nullptr ||
-        !unprotected_ports.contains({protocol, service.port()}))
-      continue;
-    report.add_detached_services(service.name());
+    if (agent.find_service(service.name()) == nullptr &&
+        unprotected_ports.contains({protocol, service.port()}))
+      names.push_back(service.name());
+  }
+  for (const std::string& name : names) {
+    report.add_detached_services(name);
     if (report.ByteSizeLong() > max_bytes) report.mutable_detached_services()->RemoveLast();
   }
 }
