@@ -67,7 +67,7 @@ bool run_guard_server(ByteView input) {
     ++command_count;
   }
   shut_down_output(agent.get());
-  require_value(GuardServer().run_as_child(std::move(guard)));
+  require_value(GuardServer(OomScore()).run_as_child(std::move(guard)));
   bool has_succeeded = command_count > 0;
   for (; command_count > 0; --command_count) {
     guard_wire::Report report;
