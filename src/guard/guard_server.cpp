@@ -75,9 +75,13 @@ Result<> install_filter(ServiceContext& service, const guard_wire::FilterEntry& 
 std::vector<ObservedSession> query_sessions(ServiceContext& service, const Command& command) {
   const auto& kernel_path = service.kernel_path;
   if (!command.selects_suspects()) {
-    return kernel_path != nullptr ? kernel_path->get_recent_sessions()
-                                  : service.log.get_recent_sessions(get_current_time());
+    if (kernel_path != nullptr) return kernel_path->get_recent_sessions();
+    std::vector<ObservedSession> sessions = service.log.get_recent_sessions(get_current_time());
+    service.event_sessions.record_query(get_current_time());
+    service.event_sessions.prepend_sessions(sessions);
+    return sessions;
   }
+  service.event_sessions.dismiss_events(get_current_time());
   const std::vector<Bytes> hints(command.suspect_hints().begin(), command.suspect_hints().end());
   return kernel_path != nullptr ? kernel_path->get_suspect_sessions(hints)
                                 : service.log.get_suspect_sessions(hints, get_current_time());

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "common/result.h"
+#include "common/time.h"
 #include "platform/file_descriptor.h"
 
 namespace tocsin {
@@ -36,6 +37,11 @@ class SharedFlag {
   // Clears the flag as the kernel does after set_until_exit.
   void mark_owner_ended() { value_->store(kOwnerEndedBit); }
   [[nodiscard]] bool has_owner_ended() const { return (value_->load() & kOwnerEndedBit) != 0; }
+  // Linux only. A time that follows the flag in the same memory. It starts at 0.
+  void set_event_time(TimePoint time) { get_event_word().store(time.time_since_epoch().count()); }
+  [[nodiscard]] TimePoint get_event_time() const {
+    return TimePoint(Duration(queue_table_ == nullptr ? get_event_word().load() : 0));
+  }
   // It follows the flag in the same memory, and every holder may write it. Null on Linux.
   [[nodiscard]] ReceiveQueueTable* get_queue_table() const { return queue_table_; }
   [[nodiscard]] const std::shared_ptr<const FileDescriptor>& get_descriptor() const {
@@ -51,6 +57,9 @@ class SharedFlag {
       : descriptor_(std::make_shared<FileDescriptor>(std::move(descriptor))),
         value_(static_cast<std::atomic<std::uint32_t>*>(mapping)) {}
   static Result<std::shared_ptr<SharedFlag>> map_file(FileDescriptor descriptor, int protection);
+  [[nodiscard]] std::atomic<std::int64_t>& get_event_word() const {
+    return reinterpret_cast<std::atomic<std::int64_t>*>(value_)[1];
+  }
 
   std::shared_ptr<const FileDescriptor> descriptor_;
   std::atomic<std::uint32_t>* value_;

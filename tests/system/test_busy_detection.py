@@ -60,16 +60,21 @@ def test_monitor_finds_one_trigger_on_a_busy_host(create_cluster, toy_name, dete
     assert receiver.get_service_status()["sandbox_jobs"]["check"]["traced_run_count"] == 0
 
 
-@pytest.mark.xfail(raises=TimeoutError, reason="only the agent can preserve the guard's log")
-def test_monitor_finds_a_trigger_that_leaves_the_log_while_the_agent_stalls(create_cluster):
-    toy = TOYS["bookings"]
-    (host,) = create_cluster(1, toy, mode="observe", shadow_share=0.0)
+def send_trigger_during_a_stall(host, toy):
     host.send_signal(signal.SIGSTOP)
     client.run_session(toy, host.port, toy.build_trigger())
     for session in toy.generate_benign_sessions(1, count=2500):
         client.run_session(toy, host.port, session)
     host.send_signal(signal.SIGCONT)
-    wait_until(lambda: host.read_events("alert_raised"), timeout=10)
+
+
+@pytest.mark.parametrize("toy_name", ["bookings", "spooler"])
+def test_monitor_finds_a_trigger_that_leaves_the_log_while_the_agent_stalls(
+    create_cluster, toy_name
+):
+    (host,) = create_cluster(1, TOYS[toy_name], mode="observe", shadow_share=0.0)
+    send_trigger_during_a_stall(host, TOYS[toy_name])
+    wait_until(lambda: host.read_events("alert_raised"))
 
 
 def test_shadow_replay_finds_a_hijack_without_a_crash_on_a_busy_host(create_cluster):

@@ -3,6 +3,7 @@
 import signal
 import subprocess
 import sys
+import time
 
 import pytest
 
@@ -168,6 +169,25 @@ def test_unheld_client_chooses_no_absolute_path_without_the_agent(fleet, tmp_pat
     assert send_unscreened_line(fleet, "STORE other") == "OK"
     subprocess.run(["kill", "-USR1", str(process_id)], check=True)
     wait_until((directory / "state/saved").exists)
+
+
+@pytest.mark.parametrize("trigger", [b"LABEL box; inertmissingtool", b"STORE ../outside/marker"])
+def test_trigger_that_leaves_the_capture_while_the_agent_stalls_gives_an_alert(
+    fleet, tmp_path, trigger
+):
+    host = start_script(fleet, tmp_path / "service", mode="observe", shadow_share=0.0)
+    assert run_session(host.port, b"STORE note") == [b"OK"]
+    host.send_signal(signal.SIGSTOP)
+    send_trigger(host, trigger)
+    # The observer and the guard need no agent, but some time.
+    end_time = time.monotonic() + 2
+    while time.monotonic() < end_time:
+        run_session(host.port, b"COUNT")
+        time.sleep(0.005)
+    for _ in range(2000):
+        run_session(host.port, b"COUNT")
+    host.send_signal(signal.SIGCONT)
+    wait_until(lambda: host.read_events("alert_raised"))
 
 
 def test_restarted_service_locks_its_memory(fleet, tmp_path):

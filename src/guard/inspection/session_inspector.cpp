@@ -41,7 +41,12 @@ Framer SessionInspector::make_framer() const {
   return {listener.framing, listener.length_prefix, context_.settings.max_frame_bytes};
 }
 
-SessionInspector::~SessionInspector() { context_.log.close_session(session_); }
+SessionInspector::~SessionInspector() {
+  const std::size_t byte_count = session_->accounted_bytes;
+  context_.log.close_session(session_);
+  if (const auto& flag = context_.gate.build_flag)
+    context_.event_sessions.count_closed_session(context_.log, byte_count, flag->get_event_time());
+}
 
 void SessionInspector::add_input(ByteView input, TimePoint current_time) {
   if (is_stream_rejected()) return;

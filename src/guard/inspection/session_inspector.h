@@ -7,6 +7,7 @@
 
 #include "filter/filter_set.h"
 #include "guard/framing/framer.h"
+#include "guard/inspection/event_sessions.h"
 #include "guard/inspection/gate.h"
 #include "guard/inspection/session_log.h"
 #include "guard/screening/screening_verdict.h"
@@ -20,6 +21,7 @@ struct InspectionContext {
   Gate gate;
   FilterSet filters;
   SessionLog log;
+  EventSessions event_sessions;  // Behind the proxy.
   GuardCounters counters;
   std::uint64_t next_session_id = 1;
   // Changes with the build and when the gate reopens. A screening that began before approves

@@ -24,7 +24,7 @@ struct {
   __type(value, struct SavedHead);
 } network_heads SEC(".maps");
 
-// The IDs of services with sampled input or a crash, whose guards the loader notifies.
+// The IDs of services with sampled input or an event, whose guards the loader notifies.
 struct {
   __uint(type, BPF_MAP_TYPE_RINGBUF);
   __uint(max_entries, 32 * kServiceIdLimit);
@@ -77,8 +77,14 @@ static __noinline void append_record(const struct Service* service, __u32 ring_i
   const __u32 epoch_record_count = (index_mask + 1) * (kBlockRecordCount / kRingEpochCount);
   const __u32 epoch_bytes = (index_mask + 1) * (kBlockDataBytes / kRingEpochCount);
   if (((number + 1) & (epoch_record_count - 1)) == 0 ||
-      (position ^ (position + (__u32)length)) >= epoch_bytes)
-    __sync_fetch_and_add(&service->control->ring_epoch, 1);
+      (position ^ (position + (__u32)length)) >= epoch_bytes) {
+    struct ServiceControl* control = service->control;
+    __sync_fetch_and_add(&control->ring_epoch, 1);
+    const __u64 event_time_ns = control->event_time_ns;
+    if (event_time_ns > control->policy.resume_time_ns &&
+        event_time_ns != control->counters.notified_event_time_ns && notify_guard(service))
+      control->counters.notified_event_time_ns = event_time_ns;
+  }
   __u32 block_index = first_index + (position / kBlockDataBytes & index_mask);
   struct CaptureBlock* block = bpf_map_lookup_elem(service->blocks, &block_index);
   if (!block) return;

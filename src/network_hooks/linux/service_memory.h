@@ -151,6 +151,7 @@ struct ServiceCounters {
   __u64 packet_tail_count;
   __u64 freeze_time_ns;          // Of the latest fault that has sent a record to kSpareRing.
   __u64 frozen_crash_time_ns;    // Of the latest crash that has begun such a freeze.
+  __u64 notified_event_time_ns;  // See ServiceControl::event_time_ns.
   __u64 crash_time_ns;           // Of the latest crash that has held a connection.
   __u64 server_failure_time_ns;  // At that time, of the server itself, or 0.
   __u64 start_time_ns;           // Of the latest start that has held input.
@@ -173,6 +174,9 @@ struct ServiceControl {
   // The kernel increments it whenever a ring has advanced by one of kRingEpochCount equal parts of
   // its records or its data. Unlike the cursors it is in a cache line that rarely changes.
   __u32 ring_epoch;
+  // The observer writes it; see UnusualEvents. If it is after resume_time_ns, the next epoch
+  // notifies the guard.
+  __u64 event_time_ns;
   struct ServiceCounters counters __attribute__((aligned(128)));
   struct BypassTable bypass __attribute__((aligned(128)));
   // While the guard releases held datagrams, this many new ones are queued behind them, until that

@@ -21,6 +21,7 @@
 #include "process_hooks/linux/process_hooks.h"
 #include "supervisor/linux/agent_link.h"
 #include "supervisor/linux/build_flag.h"
+#include "supervisor/linux/unusual_events.h"
 #include "tls_hooks/linux/library_probes.h"
 
 namespace tocsin {
@@ -170,7 +171,7 @@ class Observer {
     if (event.type == kExecEvent || event.type == kFailedExecEvent)
       handle_exec(reinterpret_cast<const ExecEvent&>(event));
     if (auto effect = server_ ? decode_effect_event(event) : std::nullopt)
-      agent_.report_event(std::move(*effect));
+      report_activity(std::move(*effect));
     if (event.type == kFailureEvent && static_cast<int>(event.process_id) == last_server_id_)
       failure_time_ = get_current_time();
     if (event.type == kFailureEvent || event.type == kCrashEvent) missed_run_ids_.clear();
@@ -180,6 +181,13 @@ class Observer {
       builds_.accept_installed_files();
     reload_time_ =
         std::min(reload_time_, std::max(get_current_time() + kReloadDelay, earliest_reload_time_));
+  }
+
+  // A crash needs no mark, because the kernel freezes the capture.
+  void report_activity(ServiceEvent event) {
+    if (unusual_events_.add_event(event))
+      mark_capture_event(options_.pin_directory, options_.service_id);
+    agent_.report_event(std::move(event));
   }
 
   void handle_crash(const CrashEvent& event) {
@@ -204,9 +212,9 @@ class Observer {
     }
     // systemd starts such a program for each client, who has no influence on that.
     if (!server_ || std::ranges::count(activated_programs_, event.path) != 0) return;
-    agent_.report_event(ServiceExec{TimePoint(Duration(event.header.time_ns)),
-                                    process_id,
-                                    {event.path, get_exec_arguments(event)}});
+    report_activity(ServiceExec{TimePoint(Duration(event.header.time_ns)),
+                                process_id,
+                                {event.path, get_exec_arguments(event)}});
   }
 
   // A service that opens a listener for each session spends at most a tenth of a core on scans.
@@ -402,6 +410,7 @@ class Observer {
   LaunchHistory launches_;
   BuildTracker builds_;
   BuildFlag build_flag_;
+  UnusualEvents unusual_events_;
   LibraryProbes tls_probes_{options_.pin_directory, options_.service_id};
   std::unique_ptr<EventRing> ring_;
   std::unique_ptr<AttachedFilters> filters_;

@@ -33,6 +33,11 @@ Result<CaptureRings> map_capture(const Path& pin_directory, std::uint32_t servic
 
 }  // namespace
 
+void mark_capture_event(const Path& pin_directory, std::uint32_t service_id) {
+  if (const Result<CaptureRings> rings = map_capture(pin_directory, service_id))
+    store_shared(rings->get_control().event_time_ns, to_kernel_time(get_current_time()));
+}
+
 bool is_named_by_recent_input(const Path& pin_directory, std::uint32_t service_id,
                               const Effect& effect) {
   const Result<CaptureRings> rings = map_capture(pin_directory, service_id);

@@ -12,4 +12,7 @@ namespace tocsin {
 [[nodiscard]] bool is_named_by_recent_input(const Path& pin_directory, std::uint32_t service_id,
                                             const Effect& effect);
 
+// Has the guard keep the input up to now, if the agent is slow to ask for it.
+void mark_capture_event(const Path& pin_directory, std::uint32_t service_id);
+
 }  // namespace tocsin

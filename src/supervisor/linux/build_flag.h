@@ -1,6 +1,7 @@
 #pragma once
 
 #include "common/digest.h"
+#include "platform/clock.h"
 #include "platform/shared_flag.h"
 
 namespace tocsin {
@@ -25,6 +26,11 @@ class BuildFlag {
   // Like clear, but set_build sets the same flag again for an unchanged build, without the agent.
   void suspend() {
     if (flag_) flag_->clear();
+  }
+
+  // Has the guard keep the sessions up to now, if the agent is slow to ask for them.
+  void mark_event() {
+    if (flag_) flag_->set_event_time(get_current_time());
   }
 
   [[nodiscard]] bool has_flag() const { return flag_ != nullptr; }

@@ -13,6 +13,7 @@
 #include "supervisor/linux/orphaned_connections.h"
 #include "supervisor/linux/service_run.h"
 #include "supervisor/linux/signal_mask.h"
+#include "supervisor/linux/unusual_events.h"
 
 namespace tocsin {
 namespace {
@@ -240,6 +241,7 @@ class Supervisor {
                             : compile_live_policy(translates_port).and_then(launch_with_policy));
     run_.emplace(std::move(launched), std::move(ports), std::move(recorder), hasher_, build_flag_,
                  previous_socket_counts_, [this](const ServiceEvent& event) {
+                   if (unusual_events_.add_event(event)) build_flag_.mark_event();
                    if (state_ != State::Restarting || !is_state_event(event))
                      link_.report_event(event);
                  });
@@ -257,6 +259,7 @@ class Supervisor {
   FilterUpdate filter_update_;
   BuildHasher hasher_;
   BuildFlag build_flag_;
+  UnusualEvents unusual_events_;
   std::optional<BuildRecorder> previous_recorder_;
   SupervisorSettings recorded_settings_;
   ServiceLaunch previous_launch_;

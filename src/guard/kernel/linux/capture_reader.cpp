@@ -19,10 +19,8 @@ constexpr Duration kExpiryCheckInterval = std::chrono::seconds(1);
 // Without a query for this long after a crash, the guard ends the freeze itself, so that the rings
 // are ready for the next one.
 constexpr Duration kMaxQueryDelay = std::chrono::milliseconds(500);
-constexpr Duration kUnqueriedCopyLifetime = std::chrono::hours(1);
-constexpr std::size_t kMaxCrashCopyCount = 3;
-// Of each such copy, in addition to the others that a query returns.
-constexpr std::size_t kMaxCrashInputBytes = std::size_t{2} << 20;
+// The same for another event, which freezes nothing, once the rings have begun to turn over.
+constexpr Duration kMaxUnfrozenQueryDelay = std::chrono::milliseconds(5);
 // A sample includes the reply, and the rest of a request in several packets.
 constexpr Duration kSampleDelay = std::chrono::milliseconds(20);
 // From a record's time until it is visible.
@@ -113,20 +111,22 @@ CaptureReader::CaptureReader(ServiceContext& service, const PortTable& ports, Ca
       ports_(ports),
       rings_(std::move(rings)),
       tls_secrets_(tls_secrets),
-      crash_timer_(service.resources.loop,
-                   [this] {
-                     if (is_frozen_by_crash()) retain_records();
-                   }),
+      event_timer_(service.resources.loop, [this] { handle_missing_query(); }),
       expiry_timer_(service.resources.loop, [this] { discard_expired_copies(); }),
       sample_timer_(service.resources.loop, [this] { send_samples(); }),
       sampled_time_(get_current_time()) {
   store_shared(rings_.get_control().policy.awaits_sample, 1);
-  if (is_frozen_by_crash()) crash_timer_.start(kMaxQueryDelay);
+  if (is_frozen_by_crash()) await_query();
 }
 
 bool CaptureReader::is_frozen_by_crash() const {
   const ServiceControl& control = rings_.get_control();
   return load_shared(control.counters.frozen_crash_time_ns) > control.policy.resume_time_ns;
+}
+
+bool CaptureReader::is_crash_query_late() const {
+  return load_shared(rings_.get_control().counters.frozen_crash_time_ns) <=
+         to_kernel_time(get_current_time() - kMaxQueryDelay);
 }
 
 std::vector<CapturedRecord> CaptureReader::copy_records(const RecordPredicate& is_selected) const {
@@ -152,10 +152,10 @@ const std::vector<CapturedRecord>& CaptureReader::retain_records() {
                     copy_records([](const CaptureRecord&) { return true; })};
   const bool is_frozen =
       load_shared(control.counters.freeze_time_ns) > control.policy.resume_time_ns;
-  if (is_frozen_by_crash() && load_shared(control.counters.frozen_crash_time_ns) <=
-                                  to_kernel_time(current_time - kMaxQueryDelay))
-    retain_crash_records(copy.records);
-  crash_timer_.cancel();
+  if (is_frozen_by_crash() && is_crash_query_late())
+    retain_event_records(copy.records,
+                         TimePoint(Duration(load_shared(control.counters.freeze_time_ns))));
+  event_timer_.cancel();
   store_shared(control.policy.resume_time_ns, current_time.time_since_epoch().count());
   expiry_timer_.start_if_idle(kCopyLifetime);
   if (!is_frozen) return (other_copy_ = std::move(copy)).records;
@@ -163,57 +163,53 @@ const std::vector<CapturedRecord>& CaptureReader::retain_records() {
   return frozen_copy_.records;
 }
 
-void CaptureReader::retain_crash_records(std::span<const CapturedRecord> records) {
-  const TimePoint crash_time{Duration(load_shared(rings_.get_control().counters.freeze_time_ns))};
-  const auto end = std::ranges::upper_bound(records, crash_time, {}, &CapturedRecord::get_time);
-  // The first crashes and the latest one remain.
-  if (crash_copies_.size() == kMaxCrashCopyCount) crash_copies_.pop_back();
-  crash_copies_.push_back(
-      {{get_current_time() + kUnqueriedCopyLifetime, {records.begin(), end}}, crash_time});
+void CaptureReader::await_query() {
+  const ServiceControl& control = rings_.get_control();
+  if (is_frozen_by_crash()) {
+    event_timer_.start_if_idle(kMaxQueryDelay);
+  } else if (load_shared(control.event_time_ns) > control.policy.resume_time_ns) {
+    event_timer_.start_if_idle(std::max(
+        kMaxUnfrozenQueryDelay, event_sessions_.get_next_event_time() - get_current_time()));
+  }
 }
 
-void CaptureReader::mark_crashes_queried() {
-  for (CrashCopy& copy : crash_copies_) {
-    if (!std::exchange(copy.is_queried, true))
-      copy.expiry_time = get_current_time() + kCopyLifetime;
+void CaptureReader::handle_missing_query() {
+  const ServiceControl& control = rings_.get_control();
+  const TimePoint event_time{Duration(load_shared(control.event_time_ns))};
+  if (!is_frozen_by_crash()) {
+    retain_event_records(retain_records(), event_time);
+  } else if (is_crash_query_late()) {
+    retain_records();
+  } else {
+    await_query();
   }
+}
+
+void CaptureReader::retain_event_records(std::span<const CapturedRecord> records,
+                                         TimePoint event_time) {
+  const auto end = std::ranges::upper_bound(records, event_time, {}, &CapturedRecord::get_time);
+  event_sessions_.add_event(
+      [this, event_time, copy = std::vector(records.begin(), end)] {
+        return query_records(
+            copy, [&](const SessionLog& log) { return log.get_recent_sessions(event_time); });
+      },
+      get_current_time());
 }
 
 std::vector<ObservedSession> CaptureReader::get_recent_sessions() {
   std::vector<CapturedRecord> records = frozen_copy_.records;
   merge_records(other_copy_.records, records);
   merge_records(retain_records(), records);
-  mark_crashes_queried();
-  std::vector<ObservedSession> sessions;
-  for (const CrashCopy& copy : crash_copies_) {
-    std::size_t byte_count = 0;
-    for (ObservedSession& session : query_records(copy.records, [&](const SessionLog& log) {
-           return log.get_recent_sessions(copy.crash_time);
-         })) {
-      if (byte_count > kMaxCrashInputBytes) break;
-      byte_count += count_session_bytes(session.messages) + count_session_bytes(session.replies);
-      sessions.push_back(std::move(session));
-    }
-  }
-  std::ranges::move(query_records(records,
-                                  [](const SessionLog& log) {
-                                    return log.get_recent_sessions(get_current_time());
-                                  }),
-                    std::back_inserter(sessions));
+  std::vector<ObservedSession> sessions = query_records(
+      records, [](const SessionLog& log) { return log.get_recent_sessions(get_current_time()); });
+  event_sessions_.record_query(get_current_time());
+  event_sessions_.prepend_sessions(sessions);
   return sessions;
 }
 
 std::vector<ObservedSession> CaptureReader::get_suspect_sessions(std::span<const Bytes> hints) {
-  std::span<const CapturedRecord> records = retain_records();
-  TimePoint event_time = get_current_time();
-  if (const auto copy = std::ranges::find(crash_copies_, false, &CrashCopy::is_queried);
-      copy != crash_copies_.end()) {
-    records = copy->records;
-    event_time = copy->crash_time;
-  }
-  mark_crashes_queried();
-  return query_records(select_suspect_records(records, hints), [&](const SessionLog& log) {
-    return log.get_suspect_sessions(hints, event_time);
+  return query_records(select_suspect_records(retain_records(), hints), [&](const SessionLog& log) {
+    return log.get_suspect_sessions(hints, get_current_time());
   });
 }
 
@@ -237,13 +233,14 @@ void CaptureReader::discard_expired_copies() {
   for (RetainedCopy* copy : {&frozen_copy_, &other_copy_}) {
     if (copy->expiry_time <= current_time) *copy = {};
   }
-  std::erase_if(crash_copies_, [&](const auto& copy) { return copy.expiry_time <= current_time; });
-  if (!frozen_copy_.records.empty() || !other_copy_.records.empty() || !crash_copies_.empty())
+  event_sessions_.remove_expired_events(current_time);
+  if (!frozen_copy_.records.empty() || !other_copy_.records.empty() ||
+      event_sessions_.has_queried_event())
     expiry_timer_.start(kExpiryCheckInterval);
 }
 
 void CaptureReader::handle_sample_notification() {
-  if (is_frozen_by_crash()) crash_timer_.start_if_idle(kMaxQueryDelay);
+  await_query();
   sample_timer_.start_if_idle(std::max(kSampleDelay, next_sample_time_ - get_current_time()));
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "guard/inspection/event_sessions.h"
 #include "guard/kernel/linux/port_table.h"
 #include "guard/kernel/linux/session_assembly.h"
 #include "guard/kernel/linux/tls_secrets.h"
@@ -8,7 +9,7 @@
 namespace tocsin {
 
 // Rebuilds sessions from the rings when the detector asks, or when sampled input has arrived.
-// Otherwise it runs and holds memory only if the detector is late for a crash.
+// Otherwise it runs and holds memory only if the detector is late for an event.
 class CaptureReader {
  public:
   CaptureReader(ServiceContext& service, const PortTable& ports, CaptureRings rings,
@@ -19,7 +20,7 @@ class CaptureReader {
   // The same for those of select_suspects. A session's sources are sought only among the latest few
   // of its address.
   [[nodiscard]] std::vector<ObservedSession> get_suspect_sessions(std::span<const Bytes> hints);
-  // The kernel also notifies the guard of a crash in this way.
+  // The kernel also notifies the guard of such an event in this way.
   void handle_sample_notification();
 
  private:
@@ -28,19 +29,15 @@ class CaptureReader {
     std::vector<CapturedRecord> records;
   };
 
-  // The records up to a crash whose query is late. Later traffic must not displace its sessions.
-  struct CrashCopy : RetainedCopy {
-    TimePoint crash_time;
-    bool is_queried = false;
-  };
-
   [[nodiscard]] std::vector<CapturedRecord> copy_records(const RecordPredicate& is_selected) const;
   // Ends a freeze, and returns the retained copy of the rings.
   const std::vector<CapturedRecord>& retain_records();
   [[nodiscard]] bool is_frozen_by_crash() const;
-  void retain_crash_records(std::span<const CapturedRecord> records);
-  // Lets crash_copies_ expire like the other copies.
-  void mark_crashes_queried();
+  [[nodiscard]] bool is_crash_query_late() const;
+  // Starts event_timer_ if a crash or another event has had no query.
+  void await_query();
+  void retain_event_records(std::span<const CapturedRecord> records, TimePoint event_time);
+  void handle_missing_query();
   using LogQuery = std::function<std::vector<ObservedSession>(const SessionLog&)>;
   [[nodiscard]] std::vector<ObservedSession> query_records(std::span<const CapturedRecord> records,
                                                            const LogQuery& query);
@@ -55,8 +52,8 @@ class CaptureReader {
   TlsSecrets& tls_secrets_;
   RetainedCopy frozen_copy_;  // The latest that has ended a freeze.
   RetainedCopy other_copy_;
-  std::vector<CrashCopy> crash_copies_;
-  EventLoop::Timer crash_timer_;
+  EventSessions event_sessions_;
+  EventLoop::Timer event_timer_;
   EventLoop::Timer expiry_timer_;
   EventLoop::Timer sample_timer_;
   TimePoint sampled_time_;      // Input up to then has been considered for samples.
