@@ -1,12 +1,13 @@
-# A trigger leaves the log or the capture while the agent stalls (open)
+# A trigger leaves the log or the capture while the agent stalls
 
 - **Found by:** an independent model, at 0c3dafc4.
 - **Symptom:** The agent is paused during an exploit, and other clients continue. Afterwards it raises no alert. For an exploit that runs a program it gives no warning either.
-- **Cause:** Only the agent's query preserves the evidence. The proxy's log keeps 2,048 closed sessions and reports 1,024 answered ones. The kernel freezes the rings at a fault, but for 2 s.
-  In enforce mode the gate closes within 3 s of the pause, which bounds the later traffic.
-- **Considered, and not built:**
-  - A freeze that lasts until the agent's query. The agent does not query after every fault or exec, so a service that has those by design would stay on the small spare ring.
-  - A freeze that ends after some renewals of the lease instead of after 2 s. A host without a lease sends none, and the stalled process may be the observer.
-  - A copy of the proxy's log when the supervisor marks an event in the shared flag. For a service that runs programs by design, that copy precedes the exploit.
-- **Next:** The same rings lose an exploit beside 1,000 busy connections. One rule should replace both limits: keep input until the service has read it and the agent has acknowledged the events up to then.
-- **Tests:** the expected failures `test_monitor_finds_a_trigger_that_leaves_the_log_while_the_agent_stalls` and `stalled_agent_loses_the_captured_trigger`.
+- **Cause:** Only the agent's query preserved the evidence. The proxy's log keeps 2,048 closed sessions, and the kernel froze the rings for 2 s.
+- **Fix:** The guard learns of an event without the agent, and keeps the sessions before it until the agent asks (`EventSessions`).
+  - A crash freezes the rings without a time limit, and the kernel notifies the guard, which copies them after 0.5 s without a query. So a stalled guard loses nothing either.
+  - The observer and the supervisor write the time of any other unusual event to memory that they share with the guard. It copies only once traffic has begun to displace that input, so a prompt agent causes no copy.
+- **Rejected:** A freeze until the agent's query, because the agent does not ask after every fault. A copy at every exec, because a service that runs programs by design would displace the exploit's copy. Only the first call of a program counts.
+- **Tests:** `KernelCapture.keeps_the_input_before_each_crash_until_a_late_query`, `keeps_the_input_before_a_crash_while_the_guard_stalls`, `test_monitor_finds_a_trigger_that_leaves_the_log_while_the_agent_stalls`,
+  `test_trigger_that_leaves_the_capture_while_the_agent_stalls_gives_an_alert`.
+- **Cost:** Up to three copies of the rings in the guard until the agent asks.
+- **Left:** Windows; an exploit whose programs or directory the service has used before; more than three events in one stall.

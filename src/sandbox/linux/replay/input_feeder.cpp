@@ -103,7 +103,12 @@ Result<> InputFeeder::open_connection(const MessageRoute& route) {
   return {};
 }
 
+bool InputFeeder::has_withheld_flight() const {
+  return std::ranges::any_of(connections_, &ReplayConnection::has_withheld_flight);
+}
+
 bool InputFeeder::has_next_step() const {
+  if (has_withheld_flight()) return true;
   const ReplayScript& script = get_script();
   const std::size_t last_index =
       script.layout.routes.empty() ? 0 : script.layout.routes.back().connection_index;
@@ -113,6 +118,12 @@ bool InputFeeder::has_next_step() const {
 
 bool InputFeeder::start_next_step() {
   if (!has_next_step()) return false;
+  if (has_withheld_flight()) {
+    for (ReplayConnection& connection : connections_) {
+      if (connection.has_withheld_flight()) connection.send_withheld_flight();
+    }
+    return true;
+  }
   if (std::exchange(is_half_close_due_, false)) {
     connections_[current_index_].end_output();
     return true;
@@ -154,7 +165,7 @@ std::optional<InputFeeder::DeliveryState> InputFeeder::read_delivery_state() {
     total_unread_bytes += *unread_bytes;
   }
   if (total_unread_bytes > 0) return {{InputProgress::Unread, total_unread_bytes}};
-  const bool is_answered = is_step_answered_ && has_next_step();
+  const bool is_answered = has_withheld_flight() || (is_step_answered_ && has_next_step());
   return {{is_answered ? InputProgress::Answered : InputProgress::Unanswered}};
 }
 

@@ -49,7 +49,7 @@ class InputFeeder {
   [[nodiscard]] const Result<>& get_status() const { return status_; }
   [[nodiscard]] std::size_t get_sent_message_count() const { return sent_message_count_; }
   [[nodiscard]] bool has_sent_all_messages() const {
-    return sent_message_count_ == get_script().messages.size();
+    return !has_withheld_flight() && sent_message_count_ == get_script().messages.size();
   }
   [[nodiscard]] std::size_t get_ambiguous_match_count() const {
     return binder_.get_ambiguous_match_count();
@@ -64,6 +64,7 @@ class InputFeeder {
   [[nodiscard]] ReplayScript take_sent_script() { return binder_.take_sent_script(); }
 
  private:
+  [[nodiscard]] bool has_withheld_flight() const;
   [[nodiscard]] const ReplayScript& get_script() const { return binder_.get_script(); }
   [[nodiscard]] PrivateListener get_listener(const MessageRoute& route) const;
   [[nodiscard]] Endpoint find_server(const MessageRoute& route) const;

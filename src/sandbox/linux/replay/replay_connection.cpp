@@ -52,9 +52,14 @@ void ReplayConnection::end_output() {
   send_stream_data();
 }
 
+void ReplayConnection::send_withheld_flight() {
+  unsent_data_ += std::exchange(withheld_flight_, {});
+  send_stream_data();
+}
+
 bool ReplayConnection::send_stream_data() {
   const std::uint64_t previous_bytes = sent_sequence_bytes_;
-  if (tls_) unsent_data_ += tls_->take_ciphertext();
+  if (tls_ && !has_withheld_flight()) unsent_data_ += tls_->take_ciphertext();
   if (!unsent_data_.empty()) {
     const auto sent_bytes = send_available(socket_, unsent_data_);
     is_reset_ = !sent_bytes;
@@ -76,7 +81,9 @@ bool ReplayConnection::transfer_data(Bytes& reply) {
   }
   has_reply_stream_ended_ |= received.is_end_of_stream;
   received_bytes_ += received.data.size();
+  const bool is_in_handshake = tls_ && !tls_->is_established();
   if (!received.data.empty()) reply += tls_ ? tls_->decrypt(received.data) : received.data;
+  if (is_in_handshake) withheld_flight_ += tls_->take_ciphertext();
   return send_stream_data() || !received.data.empty() || received.is_end_of_stream;
 }
 

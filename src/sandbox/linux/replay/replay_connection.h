@@ -26,6 +26,10 @@ class ReplayConnection {
   void send_message(ByteView message);
   // TCP only: sends FIN after the messages.
   void end_output();
+  // A TLS flight that answers the service waits for this call. If it arrived before the service is
+  // idle, that would handle the request at another stack depth than in other runs.
+  void send_withheld_flight();
+  [[nodiscard]] bool has_withheld_flight() const { return !withheld_flight_.empty(); }
   // Continues to send, and appends what the service has sent. Returns true if any data moved.
   bool transfer_data(Bytes& reply);
 
@@ -54,6 +58,7 @@ class ReplayConnection {
   std::optional<ReplyPortTracker> reply_port_tracker_;
 
   Bytes unsent_data_;
+  Bytes withheld_flight_;
   std::uint64_t sent_sequence_bytes_ = 0;  // FIN counts as one byte.
   std::uint64_t received_bytes_ = 0;
   bool is_half_close_unsent_ = false;
