@@ -5,5 +5,6 @@
 - **Cause:** A log of all runs showed that about half of the watches missed the write, and misses ended the proof when two came in a row. The replay answered each flight of the handshake at once.
   The explanation, which the fix confirms, is that nginx handles the request at another stack depth if the answer arrives before it has waited for it, so the watched address was wrong.
 - **Fix:** A flight waits until the replica is idle, as each message does. Misses fell from 12 of 72 hosts to 0 of 60, and no watch missed.
-- **Test:** `test_each_check_of_an_overflow_over_tls_finds_its_write`.
+- **Test:** `test_replay_answers_a_flight_only_when_the_replica_waits`. Checking nginx's alert 30 times passed without the fix too.
 - **Cost:** One or two more scans for idleness in each replay over TLS.
+- **Left:** That trigger is a Basic password, and a proof by watch has no controlling bytes. So by default the alert withholds it, and no host can verify it (`test_overflow_by_a_uniform_basic_password_is_verifiable`).
