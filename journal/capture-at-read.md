@@ -34,3 +34,18 @@ Real processes on four cores of a loaded machine, a toy line server, and a fresh
 | 10,000 | Not run | 20 of 20, 25 to 72 ms after the crash was logged |
 
 Still lost: input that a service reads and then queues for a worker while half a ring passes, and late input that it reads through io_uring.
+
+## Cost
+
+One `perf record` of an attached Redis under `SET`, on a loaded machine. One or two other loaders ran their own copies of the tracepoints' programs, so the shared rows are upper bounds. Throughput could not be compared there.
+
+| Share of Redis's samples, % | 50 connections | 5,000 connections |
+|---|--:|--:|
+| `check_read` and its look-up of socket storage | 1.1 | 3.6 |
+| The dispatch of its tracepoint, for all loaders | 1.3 | 0.7 |
+| `capture_read` and its copies | Below 0.1 | About 2.5 |
+
+So the fix costs a busy service 1 to 2%, and about 6% while every request is captured twice. A part of the look-up is a cache miss that the reply's hook would otherwise have had.
+Attaching the tracepoint only under overload would remove the first cost, but lose the first exploit of a burst.
+
+The same profile shows no cheap gain in the effect monitor. Its dispatch, which is the kernel's, was the largest row, and the two cgroup helpers and the hash look-up mostly ran for the other loaders.

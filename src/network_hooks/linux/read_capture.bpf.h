@@ -37,6 +37,9 @@ struct {
   __type(value, struct PendingRead);
 } pending_reads SEC(".maps");
 
+// Of the entries with an attachment_id. It saves both programs a look-up.
+static __u64 pending_read_count;
+
 static __always_inline int is_plain_read(const struct pt_regs* registers) {
   const int number = registers->orig_rax;
   if (number == SYS_recvfrom) return !(registers->r10 & kSpecialReadFlags);
@@ -65,6 +68,7 @@ int BPF_PROG(check_read, struct sock* socket) {
   struct Service service;
   if (!state || !state->is_server || !find_service_memory(state->attachment_id, &service)) return 0;
   const int is_late = service.control->ring_epoch - state->unread_epoch >= kRingEpochCount / 2;
+  if (!is_late && !pending_read_count) return 0;
   struct task_struct* task = bpf_get_current_task_btf();
   struct PendingRead* read =
       bpf_task_storage_get(&pending_reads, task, 0, is_late ? BPF_LOCAL_STORAGE_GET_F_CREATE : 0);
@@ -78,6 +82,7 @@ int BPF_PROG(check_read, struct sock* socket) {
     if (!is_plain_read(&registers)) return 0;
     service.time_ns = bpf_ktime_get_boot_ns();
     read->attachment_id = state->attachment_id;
+    __sync_fetch_and_add(&pending_read_count, 1);
     read->record = (struct CaptureRecord){
         .time_ns = service.time_ns,
         .initial_sequence = state->is_anchored
@@ -117,6 +122,7 @@ GLOBAL_FUNCTION int append_read_part(struct PendingRead* read) {
 // Not attached. It is the entry of read_handlers.
 SEC("tp_btf/sys_exit")
 int BPF_PROG(capture_read, const struct pt_regs* registers, long result) {
+  if (!pending_read_count) return 0;
   struct PendingRead* read = bpf_task_storage_get(&pending_reads, bpf_get_current_task_btf(), 0, 0);
   if (!read || !read->attachment_id) return 0;
   const int number = registers->orig_rax;
@@ -134,5 +140,6 @@ int BPF_PROG(capture_read, const struct pt_regs* registers, long result) {
     if (append_read_part(read)) break;
   }
   read->attachment_id = 0;
+  __sync_fetch_and_add(&pending_read_count, -1);
   return 0;
 }
