@@ -141,6 +141,11 @@ class ExecReviewer::Review : public std::enable_shared_from_this<Review> {
   void replay_next_candidate() {
     const auto shared = shared_.lock();
     if (!shared) return;
+    if (candidates_.empty() && effect_class_ == nullptr && !has_exploit_ &&
+        select_inexact_verdict() == ExecVerdict::Refuse && !std::exchange(has_run_timers_, true)) {
+      // See review_call. Such a script has no evidence of an exploit, so it needs no session.
+      candidates_.push_back({.script = {.messages = {Bytes()}}});
+    }
     if (candidates_.empty()) return finish_review(select_inexact_verdict());
     const Candidate candidate = std::move(candidates_.front());
     candidates_.pop_front();
@@ -221,6 +226,7 @@ class ExecReviewer::Review : public std::enable_shared_from_this<Review> {
   bool has_exploit_ = false;
   bool has_similar_exploit_ = false;
   bool has_similar_design_ = false;
+  bool has_run_timers_ = false;
 };
 
 void ExecReviewer::review_call(const ExecQuery& query) {
