@@ -325,8 +325,13 @@ void SessionInspector::apply_decision(const ScreeningDecision& decision) {
   const ScreeningAction action = decision.action;
   const bool is_pass = action == ScreeningAction::Pass || action == ScreeningAction::PassUnscreened;
   const bool follows_pass = std::exchange(has_previous_batch_passed_, is_pass);
+  const bool was_prefix = std::exchange(precedes_suspect_frame_, false);
   if (is_pass) {
     approve_batch(action == ScreeningAction::Pass, follows_pass);
+    if (was_prefix) max_batch_frame_count_ = 1;
+  } else if (action == ScreeningAction::Split && decision.suspect_frame_index) {
+    precedes_suspect_frame_ = *decision.suspect_frame_index > 0;
+    max_batch_frame_count_ = std::max<std::size_t>(*decision.suspect_frame_index, 1);
   } else if (action == ScreeningAction::Split) {
     split_batch();
   } else if (action == ScreeningAction::AwaitInput) {

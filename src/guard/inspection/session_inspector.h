@@ -201,6 +201,7 @@ class SessionInspector {
   bool is_batch_unscreened_ = false;
   bool is_filter_match_ = false;  // As in ScreeningInput, for the last frame that had to wait.
   bool has_previous_batch_passed_ = false;
+  bool precedes_suspect_frame_ = false;  // The next batch does, and that frame then runs alone.
   // All forwarded input, from when the log cuts it until a reply or max_session_bytes.
   Bytes input_copy_;
   bool can_copy_input_ = true;
