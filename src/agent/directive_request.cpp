@@ -1,4 +1,5 @@
 #include "agent/control_requests.h"
+#include "agent/policy/host_policy.h"
 #include "platform/clock.h"
 #include "roster/unicode.h"
 
@@ -56,8 +57,14 @@ Result<> handle_directive_request(Agent& agent, const Json& request,
     if (entry.encoding != encoding || set.is_superseded(entry.directive, unix_time_ms)) continue;
     Json description = describe_directive(directive);
     description["ends_directive"] = ends_directive(directive, set);
-    agent.get_directives().save_directives([send_reply, description](const Result<>& result) {
-      if (result) return send_reply(description);
+    Result<Json> reply = description;
+    if (const auto filter_id = agent.get_policy().find_retired_filter(directive)) {
+      reply = make_error(
+          "the directive was sent, but the policy retires filter={}; apply a version without it",
+          *filter_id);
+    }
+    agent.get_directives().save_directives([send_reply, reply](const Result<>& result) {
+      if (result) return send_reply(reply);
       send_reply(make_error("the directive is in effect, but a restart can lose it: {}",
                             result.error().message));
     });

@@ -212,8 +212,8 @@ Result<> handle_filter_enable_request(Agent& agent, const Json& request,
   TOCSIN_ASSIGN_OR_RETURN(filter, select_filter(agent, request));
   if (filter.catalog->is_suspended(filter.key.bug_id))
     return make_error(
-        "the policy retires this filter, or a directive disables it; end that with `tocsin fleet "
-        "enable-filters`");
+        "the policy retires this filter, or a directive disables it; apply a policy without it, or "
+        "run `tocsin fleet enable-filters`");
   return filter.catalog->enable_filter(filter.key.bug_id,
                                        make_change_handler(agent, filter, send_reply));
 }

@@ -3,7 +3,10 @@
 import json
 import signal
 
-from harness.cluster import run_tocsin
+import pytest
+
+from harness.cluster import run_tocsin, wait_until
+from tests.system.joined_fleet import list_names
 from tests.system.test_join import create_fleet  # noqa: F401
 
 
@@ -76,3 +79,34 @@ def test_issuer_keeps_its_tokens_through_two_rosters_and_a_restart(create_fleet)
     fleet.issuer.stop(signal.SIGTERM)
     fleet.start_host(fleet.issuer)
     fleet.join_host(token, "second")
+
+
+@pytest.fixture
+def expired_host(create_fleet):  # noqa: F811
+    """A host that starts again after it has expired and the issuer has changed, and its fleet."""
+    fleet = create_fleet("--expiry", "6s")
+    token = fleet.create_token()
+    host = fleet.join_host(token, "laptop")
+    host.stop()
+    fleet.wait_for_names({"first"})
+    confirm_hosts(fleet, "--expiry", "7d")
+    issuer = fleet.join_host(token, "second")
+    confirm_hosts(fleet, "--host", "second")
+    issuer.wait_for_status(lambda status: status["enrolment"]["issuer"] == "second")
+    fleet.issuer = issuer
+    host.start()
+    host.wait_for_status(lambda status: "run `tocsin join`" in str(status["warnings"]))
+    return host, fleet
+
+
+def test_expired_host_is_told_to_join_the_new_issuer(expired_host):
+    host, fleet = expired_host
+    host.stop(signal.SIGTERM)
+    fleet.run_join(host, fleet.create_token()["token"], "laptop")
+    fleet.start_host(host)
+
+
+@pytest.mark.xfail(raises=TimeoutError, reason="only the former issuer knows the expired hosts")
+def test_expired_host_returns_by_itself_to_the_new_issuer(expired_host):
+    _, fleet = expired_host
+    wait_until(lambda: "laptop" in list_names(fleet.issuer), timeout=5)

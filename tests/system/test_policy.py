@@ -175,6 +175,9 @@ def test_policy_retires_a_filter_for_good(create_cluster):
     for host in hosts:
         host.wait_for_status(lambda status: status["services"][0]["disabled_filter_count"] == 1)
     assert "policy" in hosts[1].run("filter", "enable", filter_id, check=False).stderr
+    options = [filter_id, "--key", cluster.directory / "operator.key"]
+    result = hosts[1].run("fleet", "enable-filters", *options, check=False)
+    assert result.returncode == 1 and "the policy retires" in result.stderr
     apply_policy(cluster, "version = 2")
     for host in hosts:
         host.wait_for_status(lambda status: status["services"][0]["disabled_filter_count"] == 0)

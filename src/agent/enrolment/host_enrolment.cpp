@@ -210,6 +210,13 @@ std::vector<std::string> HostEnrolment::list_warnings() const {
                     "the agent and run `tocsin join`",
                     renewal_.get_refusal()));
   }
+  if (const std::optional<RosterHost> issuer = renewal_.find_silent_issuer()) {
+    warnings.push_back(
+        fmt::format("the issuer, host={}, does not answer. If this host has expired and the issuer "
+                    "was replaced "
+                    "since, stop the agent and run `tocsin join`",
+                    issuer->name));
+  }
   const bool holds_input =
       std::ranges::any_of(context_.config.services, [](const ServiceConfig& service) {
         return service.guard.mode == GuardMode::Enforce &&

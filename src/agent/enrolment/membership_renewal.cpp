@@ -15,6 +15,7 @@ using namespace std::chrono_literals;
 
 constexpr int kRenewalsPerExpiry = 8;
 constexpr int kRenewalsPerAbsence = 4;
+constexpr std::uint64_t kMaxUnansweredCount = 3;
 constexpr Duration kPollInterval = 3s;
 constexpr Duration kIntervalPerHost = 50ms;
 constexpr Duration kFirstRetryDelay = 500ms;
@@ -54,6 +55,7 @@ void MembershipRenewal::follow_roster(bool is_listed) {
   request_time_ =
       get_current_time() + draw_duration(std::min(get_fleet_interval(), renewal_interval_));
   retry_delay_ = kFirstRetryDelay;
+  unanswered_count_ = 0;
   // The host has no peers yet, which is no news.
   schedule_call(timer_, std::min(request_time_, get_current_time() + 2 * kPollInterval),
                 [this] { poll_conditions(); });
@@ -83,6 +85,7 @@ void MembershipRenewal::poll_conditions() {
     request_.request_id = generate_random_uint64() | 1;
     request_.port = has_moved ? context_.get_own_host().address.port : 0;
     send_request();
+    ++unanswered_count_;
     request_time_ = current_time + retry_delay_;
     const Duration limit = std::max(get_fleet_interval(), kMinRetryLimit);
     retry_delay_ =
@@ -90,6 +93,13 @@ void MembershipRenewal::poll_conditions() {
   }
   schedule_call(timer_, std::min(request_time_, current_time + kPollInterval),
                 [this] { poll_conditions(); });
+}
+
+std::optional<RosterHost> MembershipRenewal::find_silent_issuer() const {
+  const overlay::NodeStatus status = context_.node.get_status(get_current_time());
+  const bool is_isolated =
+      status.lease_state == overlay::LeaseState::NoQuorum && status.peer_count == 0;
+  return is_isolated && unanswered_count_ > kMaxUnansweredCount ? issuer_ : std::nullopt;
 }
 
 void MembershipRenewal::send_request() {
@@ -110,6 +120,7 @@ void MembershipRenewal::handle_message(const PublicKey& sender, const Endpoint& 
     return;
   }
   request_.request_id = 0;
+  unanswered_count_ = 0;
   const auto* const refusal = std::get_if<enrolment::Refusal>(&message);
   refusal_ = refusal != nullptr ? make_printable(refusal->reason) : "";
   if (const auto* deferral = std::get_if<enrolment::Deferral>(&message)) {

@@ -18,6 +18,8 @@ class MembershipRenewal {
                       const enrolment::Message& message);
   // The issuer's reason for not renewing, or an empty string.
   [[nodiscard]] const std::string& get_refusal() const { return refusal_; }
+  // Set while this host has no lease or peer, and the issuer has left several requests unanswered.
+  [[nodiscard]] std::optional<RosterHost> find_silent_issuer() const;
 
  private:
   void poll_conditions();
@@ -32,6 +34,7 @@ class MembershipRenewal {
   bool was_urgent_ = false;
   bool was_cut_off_ = false;
   enrolment::Request request_;  // Its ID is 0 unless a reply is awaited.
+  std::uint64_t unanswered_count_ = 0;
   Duration retry_delay_{};
   TimePoint request_time_;
   std::string refusal_;

@@ -203,6 +203,24 @@ bool HostPolicy::retires_filter(std::string_view service, const BugId& filter_id
          settings_.policy->retires_filter(settings_.state.site, service, filter_id.to_hex());
 }
 
+std::optional<std::string> HostPolicy::find_retired_filter(const Directive& directive) const {
+  if (!settings_.policy || directive.kind != DirectiveKind::DisableFilters ||
+      directive.duration_ms != 0)
+    return std::nullopt;
+  for (const PolicyRule& rule : settings_.policy->rules) {
+    if ((!directive.service.empty() && !rule.has_service(directive.service)) ||
+        (!directive.site.empty() && !rule.has_site(directive.site)))
+      continue;
+    for (const std::string& prefix : directive.filter_id_prefixes) {
+      const auto is_overlapping = [&](const std::string& retired_prefix) {
+        return prefix.starts_with(retired_prefix) || retired_prefix.starts_with(prefix);
+      };
+      if (std::ranges::any_of(rule.retired_filters, is_overlapping)) return prefix;
+    }
+  }
+  return std::nullopt;
+}
+
 void HostPolicy::await_review(CompletionHandler handler) {
   review_handlers_.push_back(std::move(handler));
   is_saved_ = false;

@@ -5,6 +5,7 @@
 #include "agent/enrolment/enrolment_context.h"
 #include "agent/policy/unit_probe.h"
 #include "config/applied_policy.h"
+#include "directive/directive.h"
 #include "overlay/documents/document_store.h"
 
 namespace tocsin {
@@ -56,6 +57,8 @@ class HostPolicy {
 
   [[nodiscard]] Config impose_settings(Config config) const;
   [[nodiscard]] bool retires_filter(std::string_view service, const BugId& filter_id) const;
+  // A filter that `directive` enables by its ID, and that the policy retires within its scope.
+  [[nodiscard]] std::optional<std::string> find_retired_filter(const Directive& directive) const;
 
   // `kind` is Policy or AppliedPolicy.
   [[nodiscard]] const Document& get_document(overlay::DocumentKind kind) const {

@@ -5,6 +5,17 @@
 #include "loader/linux/loader_client.h"
 
 namespace tocsin {
+namespace {
+
+UnitState classify_error(const Error& error) {
+  if (is_uninstalled_unit_error(error)) return UnitState::NotInstalled;
+  // sd_booted(3): without this directory the host has no systemd, so no unit runs.
+  std::error_code ignored_error;
+  return std::filesystem::exists("/run/systemd/system", ignored_error) ? UnitState::Unknown
+                                                                       : UnitState::Stopped;
+}
+
+}  // namespace
 
 std::shared_ptr<void> probe_unit(asio::io_context& io_context, const Config& config,
                                  const std::string& unit, std::function<void(UnitProbe)> handler) {
@@ -15,11 +26,7 @@ std::shared_ptr<void> probe_unit(asio::io_context& io_context, const Config& con
   return std::make_shared<LoaderCall>(
       io_context, config.loader_socket, request,
       [handler = std::move(handler)](const Result<LoaderReply>& reply) {
-        if (!reply) {
-          return handler({is_uninstalled_unit_error(reply.error()) ? UnitState::NotInstalled
-                                                                   : UnitState::Unknown,
-                          reply.error().message});
-        }
+        if (!reply) return handler({classify_error(reply.error()), reply.error().message});
         const loader_wire::Response& response = reply->response;
         if (has_cgroup_processes(response.cgroup_directory()) || is_template_unit(response.unit()))
           return handler({UnitState::Running, "", response.unit()});
