@@ -5,6 +5,7 @@
 #include <charconv>
 
 #include "binding/credential_values.h"
+#include "binding/login_commands.h"
 #include "binding/login_requests.h"
 #include "binding/value_transform.h"
 
@@ -65,18 +66,22 @@ bool is_numbered_command(ByteView text) {
   return is_digit(text.back()) && std::all_of(text.begin(), text.end() - 1, is_upper_case);
 }
 
+// Base64 padding is no assignment.
+bool is_assigned(ByteView message, ByteRange value) {
+  const ByteView rest = message.substr(value.end);
+  return rest.starts_with('=') && rest.size() > 1 &&
+         (is_value_byte(rest[1]) || rest[1] == '"' || rest[1] == '\'');
+}
+
 // `line_start` holds the first bytes of the line in which `value` lies.
 bool is_keyword(ByteView message, ByteRange value, ByteView line_start) {
   constexpr auto kStandardHeaders = std::to_array<ByteView>(
       {"accept", "connection:", "content-", "expect:", "transfer-encoding:", "upgrade:"});
   const ByteView text = value.slice(message);
   const ByteView rest = message.substr(value.end);
-  // Base64 padding is no assignment.
-  const bool is_assigned = rest.starts_with('=') && rest.size() > 1 &&
-                           (is_value_byte(rest[1]) || rest[1] == '"' || rest[1] == '\'');
   const bool starts_line = value.begin == 0 || message[value.begin - 1] == '\n';
   const Bytes header = to_lower_case(line_start);
-  return is_assigned || rest.starts_with("\":") || is_array_command(message, value) ||
+  return rest.starts_with("\":") || is_array_command(message, value) ||
          (starts_line && (!resembles_token(text) || is_numbered_command(text)) &&
           (rest.starts_with(": ") || rest.starts_with(' '))) ||
          (text.starts_with('/') && rest.starts_with(" HTTP/1.")) || text.ends_with("/1.1") ||
@@ -85,14 +90,15 @@ bool is_keyword(ByteView message, ByteRange value, ByteView line_start) {
          });
 }
 
-bool has_credential_label(ByteView message, ByteRange previous, ByteRange value) {
+// Returns an empty range unless `previous` is the label of a credential that overlaps `value`.
+ByteRange find_labelled_range(ByteView message, ByteRange previous, ByteRange value) {
   constexpr auto kOtherLabels =
       std::to_array<ByteView>({"auth", "passcode", "passphrase", "pin", "pwd", "token"});
-  if (previous.size() == 0 || previous.size() > kMaxLabelBytes) return false;
+  if (previous.size() == 0 || previous.size() > kMaxLabelBytes) return {};
   const Bytes label = to_lower_case(previous.slice(message));
-  if (!is_credential_label(label) && std::ranges::count(kOtherLabels, label) == 0) return false;
+  if (!is_credential_label(label) && std::ranges::count(kOtherLabels, label) == 0) return {};
   const std::optional<ByteRange> labelled = find_labelled_value(message, previous);
-  return labelled && labelled->overlaps(value);
+  return labelled && labelled->overlaps(value) ? *labelled : ByteRange();
 }
 
 bool is_name_label(ByteView message, ByteRange label) {
@@ -118,9 +124,18 @@ bool is_in_text_lines(ByteView message, ByteRange value) {
          });
 }
 
+void classify_keyword(ByteView message, std::size_t line_begin, RequestValue& value) {
+  constexpr std::size_t kMaxHeaderNameBytes = 24;
+  if (value.has_credential_label) return;
+  const ByteRange range = value.position.range;
+  const bool is_syntax =
+      is_keyword(message, range, message.substr(line_begin, kMaxHeaderNameBytes));
+  value.is_assigned = !is_syntax && is_assigned(message, range);
+  value.is_keyword = is_syntax || value.is_assigned;
+}
+
 void add_message_values(const ReplayScript& script, std::size_t message_index,
                         std::vector<RequestValue>& values) {
-  constexpr std::size_t kMaxHeaderNameBytes = 24;
   const ByteView message = script.messages[message_index];
   Bytes unbound(message);
   for (const Binding& binding : script.layout.bindings) {
@@ -129,23 +144,46 @@ void add_message_values(const ReplayScript& script, std::size_t message_index,
   }
   ByteRange previous;
   std::size_t line_begin = 0;
+  const bool has_later_message = message_index + 1 < script.messages.size();
+  const std::vector<LoginCommand> logins = list_login_commands(message);
+  auto login = logins.begin();
   for (std::size_t offset = 0; offset < message.size();) {
+    while (login != logins.end() && login->range.end <= offset) ++login;
+    const bool is_in_login = login != logins.end() && login->range.begin <= offset;
+    const bool is_in_login_request =
+        is_in_login && (has_later_message || login->range.end < message.size());
+    if (is_in_login && login->password.size() > 0 && login->password.begin == offset &&
+        !is_bound(script.layout, message_index, offset, login->password.size())) {
+      const ByteView text = login->password.slice(message);
+      if (!is_filler(text) || std::ranges::none_of(text, is_word_byte)) {
+        values.push_back({.position = {message_index, login->password},
+                          .has_credential_label = true,
+                          .is_in_text = true,
+                          .is_in_login_request = is_in_login_request,
+                          .labelled_range = login->password});
+      }
+      offset = login->password.end;
+      continue;
+    }
     if (!is_value_byte(unbound[offset])) {
       if (message[offset++] == '\n') line_begin = offset;
       continue;
     }
     const ByteRange range = widen_range(unbound, {offset, offset + 1}, is_value_byte);
     const ByteView text = range.slice(message);
-    const bool is_labelled = has_credential_label(message, previous, range);
+    const ByteRange labelled_range = find_labelled_range(message, previous, range);
+    const bool is_labelled = labelled_range.size() > 0;
     if (!is_filler(text) &&
         (is_labelled || (text.size() >= kMinValueBytes &&
                          (is_mostly_text(text) || is_in_text_lines(message, range))))) {
-      const ByteView line_start = message.substr(line_begin, kMaxHeaderNameBytes);
-      values.push_back({{message_index, range},
-                        is_labelled,
-                        !is_labelled && is_keyword(message, range, line_start),
-                        is_name_label(message, previous),
-                        is_in_text_lines(message, range)});
+      RequestValue& value =
+          values.emplace_back(RequestValue{.position = {message_index, range},
+                                           .has_credential_label = is_labelled,
+                                           .is_name = is_name_label(message, previous),
+                                           .is_in_text = is_in_text_lines(message, range),
+                                           .is_in_login_request = is_in_login_request,
+                                           .labelled_range = labelled_range});
+      classify_keyword(message, line_begin, value);
     }
     previous = range;
     offset = range.end;
@@ -161,12 +199,13 @@ std::vector<RequestValue> list_request_values(const ReplayScript& script) {
   return values;
 }
 
-bool resembles_credential(const Session& messages, const RequestValue& value) {
+bool resembles_credential(const Session& messages, const RequestValue& value, bool may_be_login) {
   constexpr std::size_t kContextBytes = 12;
   const auto [message_index, range] = value.position;
   if (value.has_credential_label) return range.size() <= kMaxBoundValueBytes;
   const ByteView message = messages[message_index];
-  if (range.size() > kMaxUnlabelledCredentialBytes || range.end > find_compressed_data(message))
+  if (range.size() > (may_be_login ? kMaxBoundValueBytes : kMaxUnlabelledCredentialBytes) ||
+      range.end > find_compressed_data(message))
     return false;
   ByteView text = range.slice(message);
   if (text.starts_with('$') || text.starts_with('*')) text.remove_prefix(1);  // As in RESP.
@@ -189,7 +228,10 @@ bool resembles_credential(const Session& messages, const RequestValue& value) {
     filler_count +=
         is_repeated || !is_letter(byte) || kFillers.find(byte) != ByteView::npos ? 1 : 0;
   }
-  return !value.is_keyword && 3 * filler_count < 2 * std::ssize(text) &&
+  // The name of a form's field is a word, and follows no length.
+  const bool may_start_password =
+      may_be_login && value.is_assigned && (resembles_token(text) || is_binary);
+  return (!value.is_keyword || may_start_password) && 3 * filler_count < 2 * std::ssize(text) &&
          parse_decimal(text).value_or(UINT64_MAX) > count_session_bytes(messages) &&
          (value.is_in_text || is_mostly_text(context)) &&
          (!is_binary || std::ranges::count_if(text, is_text) >= kMinBinaryCredentialBytes);

@@ -14,14 +14,21 @@ struct RequestValue {
   bool is_keyword = false;
   bool is_name = false;     // It follows a word such as "user" or "database".
   bool is_in_text = false;  // No control byte precedes it closely, as one does in a binary message.
+  // It is a keyword only because "=" follows, as it can in a password.
+  bool is_assigned = false;
+  // It is an argument of a login command, and another request follows.
+  bool is_in_login_request = false;
+  ByteRange labelled_range;  // All that a credential's label names, with any delimiters in it.
 };
 
-// Returns the runs of text between delimiters and bindings, except filler.
+// Returns the runs of text between delimiters and bindings, except filler. A password whose length
+// precedes it is one value, whatever it holds.
 [[nodiscard]] std::vector<RequestValue> list_request_values(const ReplayScript& script);
 
 // Whether a value that a proof needs can be a credential, and is not a length, a long payload or a
-// part of compressed data.
-[[nodiscard]] bool resembles_credential(const Session& messages, const RequestValue& value);
+// part of compressed data. Where the request may be a login, so can a long or an assigned value.
+[[nodiscard]] bool resembles_credential(const Session& messages, const RequestValue& value,
+                                        bool may_be_login);
 
 // UTF-16LE text of one alphabet, whose units have a small high byte.
 struct WideText {

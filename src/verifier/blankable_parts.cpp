@@ -200,7 +200,7 @@ class PartCollector {
     const auto [message_index, range] = value.position;
     const ByteView message = messages_[message_index];
     const bool is_earlier_message = message_index + 1 < messages_.size();
-    if (value.has_credential_label) return is_earlier_message;
+    if (value.has_credential_label) return is_earlier_message || value.is_in_login_request;
     const ByteView text = range.slice(message);
     // RESP writes a length after a dollar sign.
     if (const auto number = binding::parse_decimal(text.substr(text.starts_with('$') ? 1 : 0)))

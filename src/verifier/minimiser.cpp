@@ -21,6 +21,10 @@ constexpr std::size_t kMaxTrialCount = 256;
 constexpr std::size_t kMaxRejectionCount = 8;
 // A slow host makes this many trials of values, however long they take.
 constexpr std::size_t kMinValueTrialCount = 64;
+// Both halves, all quarters and all eighths of a part.
+constexpr std::size_t kMaxPieceRejectionCount = 14;
+// A needed piece of this size is divided only if the run does not need the one beside it.
+constexpr std::size_t kMaxAtomicPieceBytes = 4;
 constexpr std::ptrdiff_t kMaxRetainedCredentialBytes = 5;
 constexpr Duration kCredentialSearchTimeout = std::chrono::seconds(1);
 
@@ -99,6 +103,11 @@ struct SearchLimits {
   TimePoint deadline;
   std::size_t max_rejection_count = kMaxTrialCount;  // In a row.
   std::size_t min_trial_count = 1;                   // These ignore the deadline.
+
+  [[nodiscard]] bool allows_trial(std::size_t trial_count) const {
+    return trial_count < kMaxTrialCount &&
+           (trial_count < min_trial_count || get_current_time() < deadline);
+  }
 };
 
 SearchLimits make_value_limits() {
@@ -112,8 +121,7 @@ bool bisect_removals(Indices indices, SearchLimits limits,
   std::deque<Indices> parts;
   if (!indices.empty()) parts.push_back(indices);
   for (std::size_t count = 0, rejection_count = 0;
-       !parts.empty() && count < kMaxTrialCount && rejection_count < limits.max_rejection_count &&
-       (count < limits.min_trial_count || get_current_time() < limits.deadline);
+       !parts.empty() && rejection_count < limits.max_rejection_count && limits.allows_trial(count);
        ++count) {
     const Indices part = parts.front();
     parts.pop_front();
@@ -140,6 +148,7 @@ class Blanker {
     // Once one half of a rejected part is overwritten, the other half's trial is that of the part.
     if (input == input_ || rejected_digests_.contains(compute_sha256(input)))
       return input == input_;
+    ++trial_count_;
     Result<Observation> trial =
         observe_trial(replayer_, replace_input(original_.script, input), original_);
     for (int attempt = 1; !trial && attempt < kMaxRemovalAttemptCount; ++attempt)
@@ -162,10 +171,35 @@ class Blanker {
     });
   }
 
-  void bisect_remaining_bytes(InputOffsets offsets, SearchLimits limits) {
-    std::erase_if(offsets,
-                  [&](std::size_t offset) { return input_[offset] != original_.input[offset]; });
-    bisect_removals(offsets, limits, std::bind_front(&Blanker::try_blanking, this));
+  // Syntax does not tell where a value ends, so a needed part can consist of a client's data and of
+  // a needed length or tag. Returns false if `limits` have ended the search.
+  bool divide_needed_parts(const std::vector<InputOffsets>& parts, SearchLimits limits) {
+    const std::size_t first_trial_count = trial_count_;
+    for (const InputOffsets& part : parts) {
+      const InputOffsets offsets = list_remaining_offsets(part);
+      std::deque<Indices> pieces;
+      if (offsets.size() > kMaxAtomicPieceBytes) pieces.emplace_back(offsets);
+      for (std::size_t rejection_count = 0;
+           !pieces.empty() && rejection_count < kMaxPieceRejectionCount; pieces.pop_front()) {
+        if (!limits.allows_trial(trial_count_ - first_trial_count)) return false;
+        const std::size_t middle = pieces.front().size() / 2;
+        std::vector<Indices> needed_halves;
+        for (const Indices half : {pieces.front().first(middle), pieces.front().subspan(middle)}) {
+          if (!try_blanking(half)) needed_halves.push_back(half);
+        }
+        const bool are_both_needed = needed_halves.size() == 2;
+        rejection_count = are_both_needed ? rejection_count + 2 : 0;
+        for (const Indices half : needed_halves) {
+          if (half.size() > (are_both_needed ? kMaxAtomicPieceBytes : 1)) pieces.push_back(half);
+        }
+      }
+    }
+    return true;
+  }
+
+  void bisect_remaining_bytes(const InputOffsets& offsets, SearchLimits limits) {
+    bisect_removals(list_remaining_offsets(offsets), limits,
+                    std::bind_front(&Blanker::try_blanking, this));
   }
 
   // Returns the last accepted run, as if it had also had filler at `offsets`.
@@ -179,6 +213,12 @@ class Blanker {
   [[nodiscard]] std::optional<Observation> take_result() { return std::move(blanked_); }
 
  private:
+  [[nodiscard]] InputOffsets list_remaining_offsets(InputOffsets offsets) const {
+    std::erase_if(offsets,
+                  [&](std::size_t offset) { return input_[offset] != original_.input[offset]; });
+    return offsets;
+  }
+
   [[nodiscard]] Bytes overwrite_offsets(Indices offsets) const {
     Bytes input = input_;
     for (const std::size_t offset : offsets) input[offset] = filler_[offset];
@@ -192,6 +232,7 @@ class Blanker {
   std::function<bool(const Observation&)> accepts_trial_;
   std::optional<Observation> blanked_;
   std::set<Digest> rejected_digests_;
+  std::size_t trial_count_ = 0;
 };
 
 // `offsets` are those of the credentials' letters and digits, in ascending order.
@@ -351,9 +392,12 @@ std::optional<Observation> blank_unneeded_words(
   if (!blanker.bisect_parts(parts.values, value_limits)) replayer.set_has_untried_values(true);
   blanker.bisect_parts(parts.binary_values,
                        {value_limits.deadline, kMaxRejectionCount, kMinValueTrialCount});
-  const SearchLimits optional_limits{deadline, kMaxRejectionCount};
-  if (get_current_time() < deadline) blanker.bisect_parts(parts.words, optional_limits);
-  if (get_current_time() < deadline) blanker.bisect_remaining_bytes(offsets, optional_limits);
+  if (!blanker.bisect_parts(parts.words, value_limits)) replayer.set_has_untried_values(true);
+  for (const std::vector<InputOffsets>* group : {&parts.values, &parts.words}) {
+    if (!blanker.divide_needed_parts(*group, value_limits)) replayer.set_has_untried_values(true);
+  }
+  if (get_current_time() < deadline)
+    blanker.bisect_remaining_bytes(offsets, {deadline, kMaxRejectionCount});
   return blanker.take_result();
 }
 

@@ -21,9 +21,10 @@ inline constexpr int kMaxRemovalAttemptCount = 3;
     Replayer& replayer, Observation observation, TimePoint deadline,
     const std::function<bool(Observation)>& proves_same_bug = {});
 
-// Overwrites the parts of list_blankable_parts with filler: first each value that the run does not
-// need, for a second and at least 64 trials whatever `deadline` is, and then words and the pieces
-// of needed values until `deadline`. Returns std::nullopt if it overwrote none.
+// Overwrites the parts of list_blankable_parts with filler: the values and words that the run does
+// not need, and then the unneeded pieces of the others. These searches end after a second and at
+// least 64 trials each. Only single bytes depend on `deadline`. Returns std::nullopt if it
+// overwrote none.
 //
 // Usually no part is needed but the likely ones. After their trials, try_shortcut receives the
 // input with all others overwritten, and with the outcome of an earlier run. If it returns true,

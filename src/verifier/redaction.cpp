@@ -1,7 +1,6 @@
 #include "verifier/redaction.h"
 
 #include <algorithm>
-#include <array>
 #include <functional>
 #include <set>
 
@@ -14,6 +13,7 @@
 namespace tocsin {
 namespace {
 
+using binding::ByteRange;
 using binding::ConfigurationValue;
 using binding::MessageRange;
 using binding::RequestValue;
@@ -72,19 +72,17 @@ bool is_number_sequence(ByteView text) {
          std::ranges::count_if(text, std::not_fn(binding::is_digit)) >= 2;
 }
 
-// Whether `value` follows a login command, in a line that is not the session's last.
-bool is_in_login_line(ByteView message, binding::ByteRange value, bool has_later_message) {
-  const std::size_t begin = message.substr(0, value.begin).rfind('\n') + 1;
-  const Bytes head = binding::to_lower_case(message.substr(begin, value.begin - begin));
-  const auto has_command = [&](ByteView command) { return head.starts_with(command); };
-  return (has_later_message || message.find('\n', value.end) < message.size() - 1) &&
-         std::ranges::any_of(std::array{"auth ", "login "}, has_command);
+bool is_letter(char byte) {
+  return binding::is_word_byte(byte) || static_cast<std::uint8_t>(byte) > INT8_MAX;
 }
+
+bool is_string_byte(char byte) { return static_cast<std::uint8_t>(byte) >= ' ' && byte != '"'; }
 
 struct Credential {
   MessageRange position;
   bool may_be_hashed = false;  // Otherwise it is a constant of the build, or likely no password.
   bool is_delimited = false;   // In a binary message, its range can include a length or a tag.
+  ByteRange labelled_range;
 };
 
 class Redactor {
@@ -117,7 +115,7 @@ class Redactor {
           continue;
       }
     }
-    std::vector<RequestValue> values = list_values(script);
+    std::vector<RequestValue> values = list_values(script, /*includes_assigned=*/false);
     values.resize(std::min(values.size(), kMaxValueCount));
     for (const RequestValue& value : values) {
       replace_value(value.position, configured_values, [&](const ConfigurationValue& configured) {
@@ -146,29 +144,38 @@ class Redactor {
     std::optional<bool> has_digest;
     // After kMaxValueCount searches of the code, each further value counts as a secret.
     std::size_t search_count = 0;
+    const auto find_digest = [&] {
+      if (!has_digest) has_digest = binding::has_digest(backend_.list_configuration_texts());
+      return *has_digest;
+    };
+    const auto is_earlier = [&](const MessageRange& position) {
+      return position.message_index + 1 < script.messages.size();
+    };
     const auto may_be_hashed = [&](const RequestValue& value, ByteView text,
                                    const MessageRange& position) {
-      if (!has_digest) has_digest = binding::has_digest(backend_.list_configuration_texts());
       // Without a hash, a replica can accept only a password that its code holds.
       if (value.has_credential_label)
-        return *has_digest || search_count > kMaxValueCount || !backend_.is_program_constant(text);
+        return find_digest() || search_count > kMaxValueCount ||
+               !backend_.is_program_constant(text);
       // Most values that an exploit needs are a part of it, so only evidence of a login counts.
-      const bool is_earlier = position.message_index + 1 < script.messages.size();
-      return is_in_login_line(script.messages[position.message_index], position.range,
-                              is_earlier) ||
-             (is_earlier && !is_number_sequence(text) && !text.starts_with('/') &&
-              (*has_digest || !backend_.get_settings().seed_data.empty()));
+      return value.is_in_login_request ||
+             (is_earlier(position) && !is_number_sequence(text) && !text.starts_with('/') &&
+              (find_digest() || !backend_.get_settings().seed_data.empty()));
     };
     const auto add_value = [&](const Session& messages, const RequestValue& value,
                                const MessageRange& position) {
-      if (!binding::resembles_credential(messages, value)) return;
+      const bool may_be_login =
+          value.is_in_login_request || (is_earlier(position) && find_digest());
+      if (!binding::resembles_credential(messages, value, may_be_login)) return;
       const ByteView text = value.position.slice(messages);
       const bool is_searched = ++search_count <= kMaxValueCount;
       if (!value.has_credential_label && is_searched && is_explained(text, effects)) return;
-      credentials.push_back({position, !value.is_name && may_be_hashed(value, text, position),
-                             value.has_credential_label || value.is_in_text});
+      credentials.push_back(
+          {position, !value.is_name && may_be_hashed(value, text, position),
+           value.has_credential_label || value.is_in_text,
+           &messages == &script.messages ? value.labelled_range : position.range});
     };
-    for (const RequestValue& value : list_values(script))
+    for (const RequestValue& value : list_values(script, /*includes_assigned=*/true))
       add_value(script.messages, value, value.position);
     for (const auto& [position, text] : binding::list_wide_texts(script.messages)) {
       if (!resembles_words(position.slice(script.messages))) continue;
@@ -181,6 +188,40 @@ class Redactor {
       }
     }
     return credentials;
+  }
+
+  // A password can hold delimiters, so `credential` may be only a part of it. No host that needs
+  // the withheld part can verify the alert, so this overwrites the rest of its labelled value, or
+  // else of its line or quoted string. Punctuation, a command and words of the build stay.
+  void blank_surrounding_text(ReplayScript& script, const Credential& credential) const {
+    constexpr std::size_t kMinPublicWordBytes = 4;
+    const auto [message_index, position] = credential.position;
+    Bytes& message = script.messages[message_index];
+    const bool is_labelled = credential.labelled_range.size() > 0;
+    const ByteRange text = is_labelled ? credential.labelled_range
+                                       : binding::widen_range(message, position, is_string_byte);
+    const ByteRange field = binding::widen_range(
+        message, position, [](char byte) { return byte != ' ' && is_string_byte(byte); });
+    for (std::size_t offset = text.begin, search_count = 0; offset < text.end; ++offset) {
+      if (!is_letter(message[offset])) continue;
+      const ByteRange range = binding::widen_range(message, {offset, offset}, is_letter);
+      const ByteView word = range.slice(message);
+      offset = range.end;
+      if (is_controlling(script, {message_index, range}) ||
+          is_bound(script.layout, message_index, range.begin, range.size()))
+        continue;
+      const bool is_command =
+          range.begin == text.begin && std::ranges::all_of(word, binding::is_upper_case);
+      const bool is_syntax =
+          !is_labelled &&
+          (is_command || (word.size() < kMinPublicWordBytes
+                              ? !range.overlaps(field) &&
+                                    (binding::is_decimal(word) || !binding::resembles_token(word))
+                              : ++search_count <= kMaxValueCount && is_public(word)));
+      if (is_syntax) continue;
+      for (char& byte : std::span(message).subspan(range.begin, range.size()))
+        byte = binding::get_filler(byte);
+    }
   }
 
  private:
@@ -207,10 +248,12 @@ class Redactor {
   }
 
   // Those with a credential's label come first, because each value costs a search.
-  [[nodiscard]] std::vector<RequestValue> list_values(const ReplayScript& script) const {
+  [[nodiscard]] std::vector<RequestValue> list_values(const ReplayScript& script,
+                                                      bool includes_assigned) const {
     std::vector<RequestValue> values = binding::list_request_values(script);
     std::erase_if(values, [&](const RequestValue& value) {
-      return value.is_keyword || is_controlling(script, value.position);
+      return (value.is_keyword && !(includes_assigned && value.is_assigned)) ||
+             is_controlling(script, value.position);
     });
     std::ranges::stable_sort(values, {},
                              [](const RequestValue& value) { return !value.has_credential_label; });
@@ -283,12 +326,18 @@ RedactedAlert redact_alert(Replayer& replayer, const Alert& alert, const Bug& bu
     return {alert, /*may_hold_credential=*/true};
 
   bool has_credential = false;
+  std::vector<Credential> withheld;
   for (const Credential& credential : redactor.list_credentials(script, effects)) {
     const bool is_withheld = disclosure == CredentialDisclosure::Never ||
                              (disclosure == CredentialDisclosure::Auto && credential.may_be_hashed);
-    if (is_withheld) binding::add_empty_placeholder(script, credential.position);
+    if (is_withheld) {
+      binding::add_empty_placeholder(script, credential.position);
+      withheld.push_back(credential);
+    }
     has_credential |= !is_withheld;
   }
+  withheld.resize(std::min(withheld.size(), kMaxValueCount));
+  for (const Credential& credential : withheld) redactor.blank_surrounding_text(script, credential);
   return {replace_script(alert, std::move(script)), has_credential};
 }
 
@@ -301,9 +350,9 @@ std::optional<ReplayScript> withhold_credentials(const ReplayBackend& backend,
   ReplayScript redacted = script;
   redactor.add_placeholders(redacted, {});
   bool is_changed = false;
-  for (const auto& [position, may_be_hashed, is_delimited] :
-       redactor.list_credentials(redacted, {})) {
-    if (!may_be_hashed || !is_delimited) continue;
+  for (const Credential& credential : redactor.list_credentials(redacted, {})) {
+    if (!credential.may_be_hashed || !credential.is_delimited) continue;
+    const MessageRange& position = credential.position;
     script.messages[position.message_index].replace(position.range.begin, position.range.size(),
                                                     position.range.size(),
                                                     binding::kCredentialFiller);

@@ -165,7 +165,7 @@ RC_GTEST_PROP(RequestValues, lie_in_order_inside_their_message, (const Bytes& me
     RC_ASSERT(value.position.range.begin >= previous_end);
     previous_end = value.position.range.end;
     RC_ASSERT(previous_end <= message.size());
-    std::ignore = resembles_credential(script.messages, value);
+    std::ignore = resembles_credential(script.messages, value, /*may_be_login=*/true);
   }
 }
 

@@ -1,15 +1,18 @@
 """An alert holds no password or other value that its proof can do without."""
 
 import functools
+import hashlib
+import socket
 
 import pytest
 
-from harness.cluster import wait_until
+from harness.cluster import TOY_DIRECTORY, wait_until
 from tests.system.execution_filters import wait_for_coverage, wait_for_service
 from tests.system.test_check_accuracy import compile_toy, run_session
 from tests.system.test_proofs import SOURCE_DIRECTORY
 from toys import load_all_toys
 from toys.client import run_session as run_toy_session
+from toys.redis_module import commands as redis
 
 TRIGGER = b"A" * 120
 PASSWORD = b"dummy7secret"
@@ -124,6 +127,40 @@ def test_hashed_password_is_withheld_by_default(start_hosts, password):
     assert list_credential_warnings(origin) == []
     wait_for_service(receiver, lambda status: status["unverifiable_check_count"])
     assert receiver.get_service_status()["refuted_check_count"] == 0
+
+
+@pytest.mark.parametrize(
+    "password, part",
+    [(b"Kq3mZt8Rw2=Xn", b"Kq3mZt8Rw2"), (b"8Rw:Kq3mZt;2Lp", b"8Rw")],
+    ids=["assigned", "delimited"],
+)
+def test_hashed_password_is_withheld_across_its_delimiters(start_hosts, password, part):
+    (origin,) = start_hosts("password_login.c", [make_hashed_account(password)], "-DIS_HASHED")
+    run_session(origin.port, b"LOGIN " + password, TRIGGER)
+    assert b"LOGIN " + part not in export_raised_alert(origin)
+
+
+@pytest.mark.parametrize(
+    "password",
+    [b"Kq3:mZt=8Rw 2Lp", hashlib.sha512().hexdigest().encode() * 2],
+    ids=["short", "long"],
+)
+def test_redis_pipeline_discloses_neither_its_password_nor_its_data(create_cluster, password):
+    cluster = create_cluster(1)
+    (host,) = cluster
+    settings = redis.get_service_settings(TOY_DIRECTORY, host.listen)
+    digest = hashlib.sha256(password).hexdigest()
+    settings["command"] += ["--user", "default", "on", f"#{digest}", "~*", "+@all"]
+    host.add_service(**settings)
+    cluster.start()
+    wait_for_service(host, lambda status: status["can_verify"])
+    requests = [(b"AUTH", password), (b"SET", b"customer", b'{"mokonkwo@example.com":"gold"}')]
+    pipeline = b"".join(redis.encode_command(*words) for words in requests)
+    with socket.create_connection(("127.0.0.1", host.port)) as connection:
+        connection.sendall(pipeline + redis.TRIGGER)
+        alert = export_raised_alert(host)
+    assert [text for text in (password[:7], password[-7:], b"mokonkwo") if text in alert] == []
+    assert list_credential_warnings(host) == []
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="see docs/known-issues.md")

@@ -71,6 +71,26 @@ TEST_F(MinimiserTest, reports_values_that_the_trial_limit_leaves_untried) {
   EXPECT_TRUE(replayer.has_untried_values());
 }
 
+TEST_F(MinimiserTest, overwrites_keywords_after_the_deadline) {
+  Replayer replayer(*this, {});
+  needed_text_ = "\"needed\"";
+  const ReplayScript script{{needed_text_ + " {\"Okonkwo\":1} Zx81kQp2=9\nMargaret SETUPTRIGGER"}};
+  const auto blanked =
+      blank_unneeded_words(replayer, replayer.observe_script(script, true).value(), {}, {});
+  ASSERT_TRUE(blanked);
+  EXPECT_EQ(blanked->input, needed_text_ + " {\"Aaaaaaa\":1} Aa11aAa1=9\nAaaaaaaa SETUPTRIGGER");
+}
+
+TEST_F(MinimiserTest, overwrites_the_data_between_needed_bytes_after_the_deadline) {
+  Replayer replayer(*this, {});
+  needed_text_ = "q";
+  const ReplayScript script{{"q4539148803436467SETUPTRIGGER"}};
+  const auto blanked =
+      blank_unneeded_words(replayer, replayer.observe_script(script, true).value(), {}, {});
+  ASSERT_TRUE(blanked);
+  EXPECT_THAT(blanked->input, testing::MatchesRegex("q1{13}...SETUPTRIGGER"));
+}
+
 TEST_F(MinimiserTest, drops_another_connection_despite_an_inconclusive_run) {
   failed_run_number_ = 2;
   EXPECT_THAT(minimise_script(), ElementsAre("SETUP", "TRIGGER"));
