@@ -41,7 +41,6 @@ These first choices were wrong, and a review by a model tester showed each:
 
 ## Open
 
-- The loader paces a detachment without reading the packets. The guard could do it only if the agent kept the service until its queue is empty, and the agent may be down.
 - Urgent segments are dropped while a bug has no execution filter. Clearing the flag would make the stream equal to the screened one, but gives a service without `SO_OOBINLINE` a byte that it never expects.
 - A connection that the service closes during a closure [cannot get its input](kernel-lost-input.md#why-no-fix-exists).
 

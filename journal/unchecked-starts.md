@@ -12,6 +12,6 @@ build. The kernel holds data while its own time is later. Without alerts the gua
 | Hold from every end of the server | Not built: draining workers, and SSH sessions under `KillMode=process`, would get no input. |
 | Hold from the first `execve` after that end, except below a process that began during the server's life | Built first. A tester passed it with an `ExecReload=` that restarts the daemon. By reading, a socket unit also queued input before the `execve`. |
 | The same, except below an *orphan* of that age; and from the end itself if the server has no child and one thread | Chosen. Without the last condition a tester's threaded server had its workers held in 3 of 60 stops. `parent_exec_id` tells an orphan from a child of systemd. |
-| Hold SYNs too | Not built: a stopped service must refuse connections. |
+| Hold SYNs too | Not built at first: a stopped service must refuse connections. That [lost data](bug-unchecked-start-accepts-connections.md), so they wait if there is a listener. |
 
 **Not covered.** New code in a server that keeps running, or in a successor that it forks; a template's instances; input that is already in a socket which outlives the server.

@@ -1,6 +1,7 @@
 """A service gets no input from a new start on until the known alerts are checked on its build."""
 
 import os
+import select
 import shutil
 import socket
 
@@ -70,6 +71,16 @@ def signal_observer(host, name):
     host.run_shell(f"kill -{name} {find_observer(host)}")
 
 
+def start_connection(host):
+    """Return a socket whose first send waits for its handshake."""
+    with host.enter_network():
+        connection = socket.socket()
+    connection.setblocking(False)
+    connection.connect_ex(("127.0.0.1", PORT))
+    connection.settimeout(commands.TIMEOUT_SECONDS)
+    return connection
+
+
 def test_rollback_waits_for_a_refuted_alert(package_path, tmp_path):
     with create_systemd_fleet(package_path, tmp_path, host_count=2) as (origin, host):
         adopt_redis(origin)
@@ -89,17 +100,18 @@ def test_rollback_waits_for_a_refuted_alert(package_path, tmp_path):
         signal_observer(host, "STOP")
         host.run_shell(f"systemctl restart {UNIT}")
         run = host.describe_run(UNIT)
-        with open_connection(host) as client, open_connection(host) as attacker:
-            attacker.sendall(commands.TRIGGER)
-            client.sendall(commands.encode_command(b"PING"))
-            client.settimeout(1)
-            with pytest.raises(socket.timeout):
-                client.recv(64)
+        with start_connection(host) as client, start_connection(host) as attacker:
+            # The service could close an accepted connection as idle while its input waits.
+            assert select.select([], [client, attacker], [], 1)[1] == []
             signal_observer(host, "CONT")
-            client.settimeout(commands.TIMEOUT_SECONDS)
-            assert client.recv(64) == b"+PONG\r\n"
+            attacker.sendall(commands.TRIGGER)
+            assert_answers_ping(client)
             wait_until(lambda: host.get_service_status()["guard"]["blocked_count"] == 1)
         assert host.describe_run(UNIT) == run
+
+        host.run_shell(f"systemctl stop {UNIT} tocsin tocsin-guard")
+        with pytest.raises(ConnectionRefusedError):
+            open_connection(host)
 
 
 def test_socket_unit_queues_no_input_for_the_next_run(package_path, tmp_path):

@@ -155,6 +155,16 @@ static __always_inline int must_queue_packet(const struct Service* service,
   return reserve_release_order(service, skb, packet) || is_early_reset(service, packet);
 }
 
+// The service would accept the connection, and close it as idle while its input waits. It applies
+// only if there is a listener, because a stopped service must refuse connections.
+static __always_inline int must_await_start_check(const struct Service* service,
+                                                  const struct __sk_buff* skb,
+                                                  const struct PacketHeader* packet) {
+  return is_connection_request(packet) && is_enforced(service) && has_unchecked_start(service) &&
+         !is_own_packet(service, skb) &&
+         !contains_client(&service->control->policy.exempt_networks, &packet->flow);
+}
+
 static __always_inline int is_denied(const struct Service* service, const struct __sk_buff* skb,
                                      const struct PacketHeader* packet) {
   const struct NetworkList* allowed_networks = &service->control->policy.allowed_networks;
@@ -184,7 +194,9 @@ static __noinline int enforce_policy(const struct Service* service, struct __sk_
   if (admission == kBypass && !has_verdict && packet->payload_length)
     __sync_fetch_and_add(&counters->bypassed_packet_count, 1);
   // A verdict precedes any closure. TCP sends its segment again, but a datagram would be lost.
-  if (has_verdict && (admission == kScreen || packet->protocol == kIpProtocolUdp)) return 1;
+  if (has_verdict && (admission == kScreen || packet->protocol == kIpProtocolUdp ||
+                      service->control->queues_all_input == kQueuesForDetachment))
+    return 1;
   if (admission < kScreen || (packet->tcp_flags & kTcpReset) || has_passed_firewall) return 1;
   record_waiting_input(service, packet);
   __sync_fetch_and_add(&counters->backstop_drop_count, 1);

@@ -87,7 +87,8 @@ static __always_inline int must_wait_for_service(struct __sk_buff* skb,
   struct PassedPacket* passed = get_passed_packet();
   if (!passed || !open_service(attachment_id, &service) || has_guard_verdict(&service, skb))
     return 0;
-  if (service.attachment->is_complete && must_queue_packet(&service, skb, packet)) {
+  if (service.attachment->is_complete && (must_queue_packet(&service, skb, packet) ||
+                                          must_await_start_check(&service, skb, packet))) {
     passed->remaining_count = 0;
     return 1;
   }
@@ -144,6 +145,9 @@ int match_held_input(struct __sk_buff* skb) {
   const __u32 owner_id = find_waiting_service(skb, &packet, lookup);
   struct Service service;
   if (!open_service(owner_id, &service)) return 0;
+  if (is_connection_request(&packet) && !lookup->cgroup_id &&
+      !must_queue_packet(&service, skb, &packet))
+    return 0;  // See must_await_start_check.
   lookup->attachment_id = owner_id;
   restore_selector(skb, &packet, owner_id);
   record_waiting_input(&service, &packet);

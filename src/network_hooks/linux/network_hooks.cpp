@@ -74,14 +74,13 @@ class LoadedNetworkHooks final : public NetworkHooks {
   }
 
   void detach_service(std::uint32_t service_id) override {
-    programs_->remove_service(service_id);
     std::unique_lock lock(mutex_);
     default_namespaces_.erase(service_id);
     auto entry = relays_.extract(service_id);
-    if (!entry) return;
-    epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, entry.mapped().get_channel(), nullptr);
+    if (entry) epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, entry.mapped().get_channel(), nullptr);
     lock.unlock();
-    entry.mapped().release_held_input();
+    if (!entry) return programs_->remove_service(service_id);
+    entry.mapped().detach_service();
     lock.lock();
     entry.mapped().remove_queues({});
     close_channel(entry.mapped());

@@ -91,7 +91,7 @@ ConnectionState NetworkNamespace::query_connection(int program, std::uint32_t at
                             .data_size_out = frame.size(),
                             .ctx_in = &context,
                             .ctx_size_in = sizeof(context)};
-  // Only the relay thread makes queries, and it stays in its namespace between them.
+  // A thread that makes queries stays in its namespace between them.
   thread_local const FileDescriptor own_namespace = open_own_network_namespace();
   const auto run_program = [&] {
     context.ifindex = interface_index;

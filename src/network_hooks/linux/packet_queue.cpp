@@ -95,10 +95,6 @@ void PacketQueue::accept_packet(std::uint32_t packet_id, std::uint32_t mark, Byt
   add_verdict(NFQNL_MSG_VERDICT, packet_id, NF_REPEAT, mark, replacement);
 }
 
-void PacketQueue::accept_packets_up_to(std::uint32_t packet_id) {
-  add_verdict(NFQNL_MSG_VERDICT_BATCH, packet_id, NF_ACCEPT);
-}
-
 Result<QueueUsage> PacketQueue::read_usage() const { return read_socket_usage(get_socket()); }
 
 void PacketQueue::accept_all_packets() { add_verdict_for_all(NF_ACCEPT); }

@@ -14,8 +14,8 @@ struct QueueUsage {
   std::uint32_t last_packet_id = 0;
 };
 
-// The privileged side of one NFQUEUE: it configures the queue and sends verdicts, and reads no
-// packet. The kernel drops the packets that exceed the queue or its socket's buffer.
+// The privileged side of one NFQUEUE: it configures the queue and sends verdicts. The kernel drops
+// the packets that exceed the queue or its socket's buffer.
 class PacketQueue {
  public:
   // The socket of an earlier process keeps its queue and its packets. Another binds an unused queue
@@ -26,9 +26,8 @@ class PacketQueue {
   // Ends the queue, of whose socket a guard may keep a duplicate. That drops the remaining packets.
   void unbind_socket();
 
-  // These five take effect at send_verdicts. A replacement has at most kQueueCopyBytes.
+  // These four take effect at send_verdicts. A replacement has at most kQueueCopyBytes.
   void accept_packet(std::uint32_t packet_id, std::uint32_t mark, ByteView replacement = {});
-  void accept_packets_up_to(std::uint32_t packet_id);
   void accept_all_packets();
   void drop_packet(std::uint32_t packet_id);
   void repeat_packet(std::uint32_t packet_id);

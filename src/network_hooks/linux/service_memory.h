@@ -163,12 +163,14 @@ struct AcceptLimits {
   __u32 max_connections_per_minute;
 };
 
+enum { kQueuesForGuard = 1, kQueuesForDetachment };
+
 // NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): it separates cache lines.
 struct ServiceControl {
   struct ServicePolicy policy;
   __u32 handled_request_number;  // The loader writes it. See RelayRequest.
   // The loader sets it while it queues the held packets again. Through an open gate they would all
-  // pass at once, and overflow their socket.
+  // pass at once, and overflow their socket. With kQueuesForDetachment, a verdict passes any gate.
   __u32 queues_all_input;
   struct AcceptLimits accept_limits;
   // The kernel increments it whenever a ring has advanced by one of kRingEpochCount equal parts of

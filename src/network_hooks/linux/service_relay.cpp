@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <thread>
 
 #include "network_hooks/linux/flow_key.h"
 #include "network_hooks/linux/paced_release.h"
@@ -22,6 +23,25 @@ namespace {
 constexpr int kScanTimeDivisor = 20;
 constexpr Duration kMinActivationInterval = std::chrono::milliseconds(500);
 constexpr int kChannelBufferBytes = 1 << 20;
+// The loader's clients wait for 60 s.
+constexpr Duration kReleaseTimeout = std::chrono::seconds(45);
+constexpr Duration kReleasePollInterval = std::chrono::milliseconds(1);
+constexpr std::size_t kMinOrderedCount = 256;
+
+// Returns once no packet waits, or more than max_waiting_count do.
+void run_releases(std::span<PacedRelease> releases, std::size_t max_waiting_count,
+                  TimePoint deadline) {
+  while (get_current_time() < deadline) {
+    bool has_advanced = false;
+    std::size_t waiting_count = 0;
+    for (PacedRelease& release : releases) {
+      has_advanced |= release.advance();
+      waiting_count += release.get_waiting_count();
+    }
+    if (waiting_count > max_waiting_count || (waiting_count == 0 && !has_advanced)) return;
+    if (!has_advanced) std::this_thread::sleep_for(kReleasePollInterval);
+  }
+}
 
 ByteView get_reply_bytes(std::span<const RelayReply> replies) {
   return {reinterpret_cast<const char*>(replies.data()), replies.size_bytes()};
@@ -160,7 +180,7 @@ void ServiceRelay::activate_service(std::uint16_t port) {
 
 void ServiceRelay::start_guard(const RelayRequest& request) {
   confirm_request(request);  // Before the guard can read the number of an earlier one.
-  std::atomic_ref(maps_.control->queues_all_input).store(1);
+  std::atomic_ref(maps_.control->queues_all_input).store(kQueuesForGuard);
   for (auto& [cookie, queue] : queues_) {
     const Result<QueueUsage> usage = queue.network->read_queue_usage(queue.packets);
     if (usage) queue.packets.repeat_all_packets(usage->last_packet_id);
@@ -211,17 +231,52 @@ ProcessScan ServiceRelay::scan_own_processes() const {
   });
 }
 
-void ServiceRelay::release_held_input() {
-  for (auto& [cookie, queue] : queues_) {
+void ServiceRelay::detach_service() {
+  const bool has_held_input = std::ranges::any_of(queues_, [](const auto& entry) {
+    const auto& [network, packets] = entry.second;
+    return network->read_queue_usage(packets).value_or(QueueUsage()).packet_count > 0;
+  });
+  if (!has_held_input) return programs_.remove_service(get_service_id());
+  // The guard then stops reading the queues.
+  for (const auto& [cookie, queue] : queues_)
+    send_reply({RelayReply::Type::QueueRemoved, 0, cookie});
+  std::atomic_ref(maps_.control->queues_all_input).store(kQueuesForDetachment);
+  std::uint32_t mark = maps_.record.verdict_mark;
+  std::size_t max_waiting_count = kMinOrderedCount;
+  std::vector<PacedRelease> releases;
+  for (auto& entry : queues_) {
+    Queue& queue = entry.second;
     const Result<QueueUsage> usage = queue.network->read_queue_usage(queue.packets);
-    if (!usage || usage->packet_count == 0) continue;
-    const Result<FileDescriptor> diagnostics = queue.network->open_diagnostics_socket();
-    if (!diagnostics) continue;
-    auto sockets = list_server_sockets(diagnostics->get()).value_or(std::vector<SocketEntry>());
-    const ProcessScan scan = scan_own_processes();
-    std::erase_if(sockets, [&](const auto& entry) { return !scan.sockets.contains(entry.inode); });
-    release_packets(*queue.network, queue.packets, diagnostics->get(), sockets);
+    Result<FileDescriptor> diagnostics = queue.network->open_diagnostics_socket();
+    if (!usage || !diagnostics) continue;
+    queue.packets.repeat_all_packets(usage->last_packet_id);
+    max_waiting_count += 2 * std::size_t{usage->packet_count};
+    releases.emplace_back(
+        queue.packets, std::move(*diagnostics),
+        [&](const QueueMessage& message) { accept_held_segment(queue, message, mark); },
+        [&](std::uint32_t packet_id) { queue.packets.accept_packet(packet_id, mark); });
   }
+  const TimePoint deadline = get_current_time() + kReleaseTimeout;
+  run_releases(releases, max_waiting_count, deadline);
+  programs_.remove_service(get_service_id());
+  mark = 0;
+  run_releases(releases, SIZE_MAX, deadline);
+}
+
+void ServiceRelay::accept_held_segment(Queue& queue, const QueueMessage& message,
+                                       std::uint32_t mark) const {
+  Bytes packet(message.bytes);
+  TcpSegment segment(packet);
+  if (packet.size() < message.packet_length || !segment.is_replaceable() ||
+      (message.has_unverified_checksum && !segment.has_valid_checksum()))
+    return queue.packets.accept_packet(message.packet_id, mark);
+  std::uint32_t interface_index = message.interface_index;
+  segment.refresh_header(
+      queue.network->query_connection(programs_.get_query_program(), maps_.record.attachment_id,
+                                      message.header.value().flow, interface_index));
+  // The kernel copies a replacement, and drops the packet if that fails.
+  queue.packets.accept_packet(message.packet_id, mark,
+                              packet == message.bytes ? ByteView() : packet);
 }
 
 void ServiceRelay::scan_if_due() {

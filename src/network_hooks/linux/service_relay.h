@@ -7,6 +7,7 @@
 #include "network_hooks/linux/kernel_programs.h"
 #include "network_hooks/linux/network_namespace.h"
 #include "network_hooks/linux/process_scan.h"
+#include "network_hooks/linux/queue_parser.h"
 #include "network_hooks/linux/relay_protocol.h"
 #include "network_hooks/linux/socket_table.h"
 
@@ -28,8 +29,9 @@ class ServiceRelay {
   // Handles one message. Returns false once the guard's end has closed. `buffer` has
   // kMaxRelayMessageBytes.
   [[nodiscard]] bool handle_requests(std::span<char> buffer);
-  // For a detached service. It can block for seconds, and uses nothing that other relays share.
-  void release_held_input();
+  // Delivers the held input, with new input behind it, and removes the service from the kernel
+  // programs. It can block for 45 s, and changes nothing that other relays share.
+  void detach_service();
   // The packets in the queues of other namespaces flow.
   void remove_queues(const std::set<std::uint64_t>& kept_cookies);
   void close_channel() { channel_.reset(); }
@@ -48,6 +50,7 @@ class ServiceRelay {
   [[nodiscard]] std::uint32_t get_service_id() const;
   void handle_request(const RelayRequest& request, std::vector<RelayReply>& replies);
   void handle_packet_request(const RelayRequest& request, ByteView packet);
+  void accept_held_segment(Queue& queue, const QueueMessage& message, std::uint32_t mark) const;
   void activate_service(std::uint16_t port);
   void start_guard(const RelayRequest& request);
   void send_tls_secrets() const;

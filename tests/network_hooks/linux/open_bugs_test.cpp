@@ -81,22 +81,5 @@ TEST_F(KernelOpenBugs, block_awaits_the_slow_reply_to_a_second_pipelined_request
       io_context_, [&] { return connection.client.has_input(); }, std::chrono::seconds(4)));
 }
 
-TEST_F(KernelOpenBugs, detachment_delivers_a_segment_whose_acknowledgement_has_become_old) {
-  start_attached_service();
-  TestConnection connection = open_connection();
-  const SegmentSender sender(connection.client, kPort);
-  close_gate();
-  sender.send_segment(0, "held\n");
-  wait_for_counter(&GuardCounters::held_count);
-  const int buffer_bytes = 32 << 10;
-  setsockopt(connection.client.get_descriptor(), SOL_SOCKET, SO_RCVBUF, &buffer_bytes, sizeof(int));
-  for (int count = 0; count < 200; ++count) {
-    connection.service.send_bytes(Bytes(8000, 'x'));
-    ASSERT_EQ(connection.client.receive_bytes(8000).size(), 8000U);
-  }
-  hooks_->detach_service(kServiceId);
-  expect_broken_promise(connection.service.has_input());
-}
-
 }  // namespace
 }  // namespace tocsin

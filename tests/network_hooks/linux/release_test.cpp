@@ -351,6 +351,70 @@ TEST_F(KernelRelease, paces_a_detachment_although_another_socket_is_never_read) 
     ASSERT_EQ(receive_datagram(), std::to_string(number));
 }
 
+TEST_F(KernelRelease, detachment_delivers_a_segment_whose_acknowledgement_has_become_old) {
+  start_attached_service();
+  TestConnection connection = open_connection();
+  const SegmentSender sender(connection.client, kPort);
+  close_gate();
+  sender.send_segment(0, "held\n");
+  wait_for_counter(&GuardCounters::held_count);
+  const int buffer_bytes = 32 << 10;
+  setsockopt(connection.client.get_descriptor(), SOL_SOCKET, SO_RCVBUF, &buffer_bytes, sizeof(int));
+  for (int count = 0; count < 200; ++count) {
+    connection.service.send_bytes(Bytes(8000, 'x'));
+    ASSERT_EQ(connection.client.receive_bytes(8000).size(), 8000U);
+  }
+  hooks_->detach_service(kServiceId);
+  EXPECT_EQ(connection.service.receive_bytes(5), "held\n");
+}
+
+TEST_F(KernelRelease, keeps_new_datagrams_behind_those_of_a_detachment) {
+  use_udp();
+  start_attached_service();
+  set_receive_buffer(service_socket_.get(), 8192);
+  close_gate();
+  TestSocket client = connect_client();
+  constexpr int kCount = 100;
+  for (int number = 0; number < kCount; ++number) client.send_bytes(std::to_string(number));
+  wait_for_counter(&GuardCounters::held_count, kCount);
+  const std::jthread loader([this] { hooks_->detach_service(kServiceId); });
+  ASSERT_EQ(receive_datagram(), "0");
+  client.send_bytes(std::to_string(kCount));
+  for (int number = 1; number <= kCount; ++number)
+    ASSERT_EQ(receive_datagram(), std::to_string(number));
+}
+
+TEST_F(KernelRelease, paces_a_detachment_for_as_long_as_the_service_reads) {
+  use_udp();
+  start_attached_service();
+  set_receive_buffer(service_socket_.get(), 4096);
+  close_gate();
+  TestSocket client = connect_client();
+  constexpr int kCount = 300;
+  for (int number = 0; number < kCount; ++number) client.send_bytes(std::to_string(number));
+  wait_for_counter(&GuardCounters::held_count, kCount);
+  const std::jthread loader([this] { hooks_->detach_service(kServiceId); });
+  for (int number = 0; number < kCount; ++number) {
+    ASSERT_EQ(receive_datagram(), std::to_string(number));
+    if (number < 60) std::this_thread::sleep_for(milliseconds(100));  // The service is that slow.
+  }
+}
+
+TEST_F(KernelRelease, detachment_delivers_all_segments_of_a_client_whose_socket_has_gone) {
+  run_shell("ip link set lo mtu 1500");
+  start_attached_service();
+  TestConnection connection = open_connection();
+  close_gate();
+  const Bytes request(12000, 'x');
+  connection.client.send_bytes(request);
+  wait_for_counter(&GuardCounters::held_count, 9);
+  const int is_enabled = 1;
+  setsockopt(connection.client.get_descriptor(), IPPROTO_TCP, TCP_REPAIR, &is_enabled, sizeof(int));
+  connection.client.close();
+  hooks_->detach_service(kServiceId);
+  EXPECT_EQ(connection.service.receive_until_end(), request + "<reset>");
+}
+
 TEST_F(KernelRelease, paces_new_datagrams_until_the_service_has_read_the_released_ones) {
   use_udp();
   start_attached_service();

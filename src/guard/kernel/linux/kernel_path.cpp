@@ -113,7 +113,8 @@ class Attachment {
     if (service_.settings.mode == GuardMode::Observe) return Admission::Serve;
     const Admission admission = service_.gate.admit_client(
         service_.settings, get_client_endpoint(header.flow).address(), get_current_time());
-    if (admission == Admission::Hold || awaits_start_check(header)) return Admission::Hold;
+    if (admission == Admission::Hold || (!is_bare_syn(header) && awaits_start_check(header)))
+      return Admission::Hold;
     if (!find_screened_listener(header))
       return admission == Admission::Screen ? Admission::Hold : Admission::Serve;
     if (is_bare_syn(header) || (admission == Admission::Serve && service_.filters.empty()))
@@ -144,6 +145,11 @@ class Attachment {
 
  private:
   [[nodiscard]] Admission admit_packet(const QueuedPacket& packet) const {
+    // As the kernel's must_await_start_check.
+    if (packet.is_connection_request() && service_.settings.mode == GuardMode::Enforce &&
+        awaits_start_check(packet.get_header()) &&
+        relay_.query_receiver(Protocol::Tcp, packet.get_location()))
+      return Admission::Hold;
     return admit_packet(packet.get_header(), service_.has_backend() || is_drained(packet));
   }
 
@@ -151,7 +157,6 @@ class Attachment {
   [[nodiscard]] bool awaits_start_check(const PacketHeader& header) const {
     return load_shared(rings_.get_control().counters.start_time_ns) >
                to_kernel_time(service_.gate.checked_start_time) &&
-           !is_bare_syn(header) &&
            !contains_address(service_.settings.exempt_networks,
                              get_client_endpoint(header.flow).address());
   }
