@@ -8,6 +8,6 @@ Found by an independent model tester at 0c3dafc4.
 
 **Fix.** `ReplyDrain` waits until the input is read, an expected reply has come and the output is acknowledged, for at most 5 s without progress. An end of stream in place of the exploit was rejected without a trial: some servers discard their output at it.
 
-**Tests.** `resets_a_blocked_connection_only_after_the_earlier_reply`. A late reply to a second pipelined request is still lost (`block_awaits_the_slow_reply_to_a_second_pipelined_request`).
+**Tests.** `resets_a_blocked_connection_only_after_the_earlier_reply`. Slow replies needed [another fix](bug-block-cuts-off-slow-reply.md).
 
 **Cost.** An attacker's connection can stay open 5 s longer, or up to `hold_timeout` while it reads slowly. Two screening tests, whose service never replies, now await their resets together.

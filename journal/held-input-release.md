@@ -41,7 +41,6 @@ These first choices were wrong, and a review by a model tester showed each:
 
 ## Open
 
-- Urgent segments are dropped while a bug has no execution filter. Clearing the flag would make the stream equal to the screened one, but gives a service without `SO_OOBINLINE` a byte that it never expects.
 - A connection that the service closes during a closure [cannot get its input](kernel-lost-input.md#why-no-fix-exists).
 
 `KernelTransparency` sends one seeded workload to a bare and an attached service, over a link with delay and loss. Before this change it failed with a filter, and passed without one.

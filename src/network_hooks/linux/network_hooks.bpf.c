@@ -87,8 +87,8 @@ static __always_inline int must_wait_for_service(struct __sk_buff* skb,
   struct PassedPacket* passed = get_passed_packet();
   if (!passed || !open_service(attachment_id, &service) || has_guard_verdict(&service, skb))
     return 0;
-  if (service.attachment->is_complete && (must_queue_packet(&service, skb, packet) ||
-                                          must_await_start_check(&service, skb, packet))) {
+  if (service.attachment->is_complete &&
+      (must_queue_packet(&service, skb, packet) || must_await_start_check(&service, skb, packet))) {
     passed->remaining_count = 0;
     return 1;
   }

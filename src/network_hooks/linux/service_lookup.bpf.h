@@ -28,6 +28,7 @@ struct sock_common {
   __u16 skc_family;
   __u8 skc_state;
   struct in6_addr skc_v6_daddr;
+  unsigned long skc_flags;
   struct in6_addr skc_v6_rcv_saddr;
   possible_net_t skc_net;
   __u8 skc_ipv6only : 1;

@@ -202,7 +202,9 @@ struct ConnectionState {
   __u32 head_record_number;
   // The remaining members are set for kFullConnection.
   __u32 send_unacknowledged;
-  __u32 acknowledged_bytes;  // Of its output, at most 2^31 - 1.
-  __u32 recent_timestamp;    // The client's, or 0.
+  __u32 acknowledged_bytes;      // Of its output, at most 2^31 - 1.
+  __u32 recent_timestamp;        // The client's, or 0.
+  __u32 read_next;               // The service has read the input before it.
+  __u32 has_inline_urgent_data;  // SO_OOBINLINE
 };
 // NOLINTEND(modernize-avoid-c-arrays, performance-enum-size)

@@ -5,6 +5,7 @@
 #include <netinet/ip6.h>
 #include <netinet/tcp.h>
 
+#include <algorithm>
 #include <cstdint>
 
 extern "C" {
@@ -71,6 +72,18 @@ class TcpSegment {
     if (timestamp && socket.recent_timestamp != 0 &&
         static_cast<std::int32_t>(socket.recent_timestamp - *timestamp) > 0)
       return set_timestamp(socket.recent_timestamp);
+    update_checksum();
+  }
+
+  // The sequence number of the urgent byte, as Linux reads it by default (RFC 6093).
+  [[nodiscard]] std::optional<std::uint32_t> get_urgent_sequence() const {
+    if ((get_header().th_flags & TH_URG) == 0) return std::nullopt;
+    return ntohl(get_header().th_seq) + std::max<std::uint32_t>(ntohs(get_header().th_urp), 1) - 1;
+  }
+
+  void clear_urgent_pointer() {
+    get_header().th_flags &= ~TH_URG;
+    get_header().th_urp = 0;
     update_checksum();
   }
 

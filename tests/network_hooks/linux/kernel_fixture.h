@@ -196,6 +196,15 @@ class KernelFixture : public GuardFixture {
     run_until([&] { return !guard_losses_.empty() && guard_->is_connected(); });
   }
 
+  // For a test whose service gives no reply. A block would await one that a replica has given.
+  void use_silent_replicas() {
+    replica_model_ = [](const ReplicaRun& run) {
+      screening_wire::Result result = run_marker_replica(run);
+      result.set_has_reply(false);
+      return result;
+    };
+  }
+
   void use_udp() {
     settings_.protocol = Protocol::Udp;
     settings_.framing = Framing::Datagram;

@@ -292,6 +292,7 @@ TEST_P(KernelLostInput, passes_the_end_of_a_service_that_still_reads) {
 }
 
 TEST_P(KernelLostInput, delivers_the_requests_before_a_blocked_one_in_the_same_packet) {
+  use_silent_replicas();
   settings_.framing = Framing::Line;
   start_attached_service();
   add_exact_filter({"EXPLOIT\n"});

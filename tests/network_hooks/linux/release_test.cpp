@@ -570,6 +570,34 @@ TEST_F(KernelRelease, resets_a_blocked_connection_only_after_the_earlier_reply) 
   EXPECT_TRUE(received == reply + "<reset>") << "received_bytes=" << received.size();
 }
 
+TEST_F(KernelRelease, block_awaits_the_slow_reply_to_a_second_pipelined_request) {
+  start_attached_service();
+  start_screening();
+  // More often than the waits that come to nothing are allowed.
+  for (int count = 0; count < 3; ++count) {
+    TestConnection connection = open_connection();
+    connection.exchange_messages("fast\nslow\n", "first\n");
+    connection.client.send_bytes("TRIGGER\n");
+    wait_for_counter(&GuardCounters::blocked_count, count + 1);
+    std::this_thread::sleep_for(milliseconds(400));  // The service is that slow.
+    connection.service.send_bytes("second\n");
+    EXPECT_EQ(connection.client.receive_until_end(), "second\n<reset>");
+  }
+}
+
+TEST_F(KernelRelease, block_awaits_a_very_slow_reply_that_a_replica_has_given) {
+  start_attached_service();
+  start_screening();
+  TestConnection connection = open_connection();
+  connection.client.send_bytes("slow\n");
+  EXPECT_EQ(connection.service.receive_bytes(5), "slow\n");
+  connection.client.send_bytes("TRIGGER\n");
+  wait_for_counter(&GuardCounters::blocked_count);
+  std::this_thread::sleep_for(milliseconds(5500));  // The service is that slow.
+  connection.service.send_bytes("reply\n");
+  EXPECT_EQ(connection.client.receive_until_end(), "reply\n<reset>");
+}
+
 // The server's crash handler does not end, so its listener stays open.
 TEST_F(KernelRelease, holds_new_connections_while_a_crashed_server_still_has_its_listener) {
   start_attached_service();

@@ -107,6 +107,7 @@ TEST_F(KernelScreening, passes_an_upload_whose_packets_exceed_what_the_queue_cop
   const Bytes padding(65488, 'x');
   sender.send_segment(0, padding + "TRIGGED");
   EXPECT_EQ(connection.service.receive_bytes(65495), padding + "TRIGGED");
+  connection.service.send_bytes("reply\n");
   sender.send_segment(65495, padding + "TRIGGER");
   EXPECT_EQ(connection.service.receive_until_end(), "<reset>");
 }
@@ -157,6 +158,7 @@ TEST_F(KernelScreening, passes_the_end_of_the_stream_and_a_late_reply) {
 }
 
 TEST_F(KernelScreening, screens_input_that_arrives_with_the_handshake) {
+  use_silent_replicas();
   start_screened_service();
   const int timeout_seconds = 30;
   setsockopt(service_socket_.get(), IPPROTO_TCP, TCP_DEFER_ACCEPT, &timeout_seconds, sizeof(int));
@@ -181,9 +183,9 @@ TEST_F(KernelScreening, resets_a_client_whose_exploit_arrives_with_the_handshake
 }
 
 TEST_F(KernelScreening, stops_an_exploit_however_it_is_segmented) {
+  use_silent_replicas();
   start_screened_service();
   const Bytes stream = "0123456789TRIGGER9876543210";
-  // Each reset waits for a reply to the passed input, so they are awaited together.
   std::deque<TestConnection> connections;
   std::deque<Bytes> prefixes;
   for (std::uint32_t seed = 0; seed < 30; ++seed) {
@@ -358,6 +360,7 @@ TEST_F(KernelScreening, passes_no_exploit_while_no_guard_reads_the_queue) {
 
 // With these options a fragment has 8 bytes, so even the TCP header is in several buffers.
 TEST_F(KernelScreening, gives_the_same_verdict_wherever_a_packets_buffers_end) {
+  use_silent_replicas();
   start_screened_service();
   run_shell("ip route change local 127.0.0.1 dev lo table local src 127.0.0.1 mtu lock 68");
   const Bytes options(40, IPOPT_NOP);

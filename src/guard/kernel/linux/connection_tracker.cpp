@@ -28,11 +28,12 @@ std::uint64_t generate_request_id() {
 
 ConnectionTracker::ConnectionTracker(ServiceContext& service, RelayClient& relay,
                                      std::size_t listener_index, const FlowLocation& location,
-                                     Handlers handlers)
+                                     ReplyWaitBudget& reply_wait_budget, Handlers handlers)
     : service_(service),
       relay_(relay),
       listener_index_(listener_index),
       location_(location),
+      reply_wait_budget_(reply_wait_budget),
       handlers_(std::move(handlers)),
       timer_(service.resources.loop, [this] { handle_timeout(); }) {}
 
@@ -41,8 +42,8 @@ void ConnectionTracker::add_packet(QueuedPacket packet) {
   unqueried_bytes_ += packet.get_header().payload_length;
   // If the socket has input that the stream lacks, a hole is none, and the segment is readable.
   // TCP ignores what it has already received, such as the garbage byte of a keepalive probe.
-  if (!connection_ || !has_socket_ || unqueried_bytes_ > kMaxUnqueriedBytes ||
-      connection_->may_have_started_tls() ||
+  if (!connection_ || !has_socket() || unqueried_bytes_ > kMaxUnqueriedBytes ||
+      packet.is_urgent() || connection_->may_have_started_tls() ||
       connection_->get_stream().is_beyond_hole(packet.get_header().sequence) ||
       connection_->get_stream().may_repeat_received_input(packet.get_header().sequence))
     query_socket();
@@ -53,18 +54,18 @@ void ConnectionTracker::add_packet(QueuedPacket packet) {
 
 void ConnectionTracker::forward_packet(QueuedPacket packet) {
   if (!connection_->get_stream().is_beyond_hole(packet.get_header().sequence) ||
-      (has_socket_ && (packet.is_reset() || handlers_.has_spare_memory())))
-    connection_->add_packet(std::move(packet));
+      (has_socket() && (packet.is_reset() || handlers_.has_spare_memory())))
+    connection_->add_packet(std::move(packet), socket_);
 }
 
 void ConnectionTracker::add_reset(QueuedPacket packet) {
   if (!waiting_packets_.empty()) return waiting_packets_.push_back(std::move(packet));
-  connection_ ? connection_->add_packet(std::move(packet)) : packet.accept();
+  connection_ ? connection_->add_packet(std::move(packet), socket_) : packet.accept();
   query_socket();
 }
 
 void ConnectionTracker::add_reply(const CapturedRecord& record) {
-  if (drain_) drain_->record_reply();
+  if (drain_ && drain_->add_reply(record.data)) reply_wait_budget_.return_token();
   if (!connection_) return;
   connection_->add_reply(record);
   connection_->get_stream().acknowledge(record.header.sequence);
@@ -92,8 +93,7 @@ void ConnectionTracker::handle_socket_state(std::uint64_t request_id,
                                             const ConnectionState& socket) {
   if (phase_ != Phase::Querying || request_id != request_id_) return;
   phase_ = Phase::Following;
-  has_socket_ = socket.kind != kNoConnection;
-  has_full_socket_ = socket.kind == kFullConnection;
+  socket_ = socket;
   unqueried_bytes_ = 0;
   if (connection_ && !connection_->matches_socket(socket)) {
     connection_->repeat_packets();
@@ -105,7 +105,7 @@ void ConnectionTracker::handle_socket_state(std::uint64_t request_id,
     adopt_connection(socket);
   }
   ScreenedStream& stream = connection_->get_stream();
-  if (has_socket_) stream.acknowledge(socket.receive_next);
+  if (has_socket()) stream.acknowledge(socket.receive_next);
   for (QueuedPacket& packet : std::exchange(waiting_packets_, {}))
     forward_packet(std::move(packet));
   if (stream.is_end_acknowledged() && !connection_->awaits_reply()) return handlers_.on_end();
@@ -118,10 +118,10 @@ void ConnectionTracker::accept_packets_without_input(const ConnectionState& sock
     const PacketHeader& header = packet.get_header();
     const std::uint32_t end =
         header.sequence + header.payload_length + ((header.tcp_flags & kTcpFin) != 0 ? 1 : 0);
-    const bool has_input = has_socket_ ? static_cast<std::int32_t>(end - socket.receive_next) > 0
-                                       : header.payload_length > 0;
+    const bool has_input = has_socket() ? static_cast<std::int32_t>(end - socket.receive_next) > 0
+                                        : header.payload_length > 0;
     const bool is_reset = (header.tcp_flags & kTcpReset) != 0;
-    (is_reset ? !waiting_packets_.empty() : has_input)
+    (is_reset ? !waiting_packets_.empty() : has_input || packet.is_urgent())
         ? waiting_packets_.push_back(std::move(packet))
         : packet.accept();
   }
@@ -129,7 +129,7 @@ void ConnectionTracker::accept_packets_without_input(const ConnectionState& sock
 
 void ConnectionTracker::adopt_connection(ConnectionState socket) {
   // A SYN cookie is valid only in a packet at the start of the stream.
-  if (!has_socket_) {
+  if (!has_socket()) {
     socket.receive_next = waiting_packets_.front().get_header().sequence;
     socket.initial_sequence = socket.receive_next;
   }
@@ -151,20 +151,29 @@ void ConnectionTracker::handle_outcome(ScreenedConnection::Outcome outcome) {
     abandon_connection();
     return handlers_.on_end();
   }
-  using Expectation = ReplyDrain::Expectation;
   phase_ = Phase::Draining;
   drain_start_time_ = get_current_time();
-  Expectation expectation =
-      connection_->awaits_reply() ? Expectation::PossibleReply : Expectation::None;
-  // In a flood, each waiting connection would take one of the service's workers.
-  if (connection_->expects_reply() && !service_.screening.is_flooded(drain_start_time_))
-    expectation = Expectation::Reply;
-  drain_.emplace(expectation, drain_start_time_);
+  start_drain();
   last_verdict_number_ = relay_.get_last_request_number();
   timer_.start();
-  if (!has_full_socket_) rejected_packet_ = connection_->take_held_segment();
+  if (socket_.kind != kFullConnection) rejected_packet_ = connection_->take_held_segment();
   waiting_packets_.clear();
   connection_.reset();
+}
+
+void ConnectionTracker::start_drain() {
+  using Expectation = ReplyDrain::Expectation;
+  Expectation expectation = connection_->get_reply_expectation();
+  std::optional<PendingReplies> pending_replies;
+  // In a flood, each waiting connection would take one of the service's workers.
+  if (service_.screening.is_flooded(drain_start_time_)) {
+    expectation = std::min(expectation, Expectation::PossibleReply);
+  } else if (expectation != Expectation::PossibleReply &&
+             !connection_->get_pending_replies().empty() &&
+             reply_wait_budget_.try_take_tokens(drain_start_time_)) {
+    pending_replies = connection_->get_pending_replies();
+  }
+  drain_.emplace(expectation, pending_replies, drain_start_time_);
 }
 
 void ConnectionTracker::continue_reset() {

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "common/token_bucket.h"
 #include "guard/kernel/linux/reply_drain.h"
 #include "guard/kernel/linux/screened_connection.h"
 
@@ -12,6 +13,10 @@ namespace tocsin {
 // ends a session.
 class ConnectionTracker {
  public:
+  // For the waits that only PendingReplies asks for, which a request of several lines misleads.
+  // One that ends with its replies costs nothing.
+  using ReplyWaitBudget = TokenBucket<2, 15000>;
+
   struct Handlers {
     // Returns the connection's sessions in the capture.
     std::function<std::vector<CapturedSession>(const ConnectionState&)> read_history;
@@ -21,7 +26,8 @@ class ConnectionTracker {
   };
 
   ConnectionTracker(ServiceContext& service, RelayClient& relay, std::size_t listener_index,
-                    const FlowLocation& location, Handlers handlers);
+                    const FlowLocation& location, ReplyWaitBudget& reply_wait_budget,
+                    Handlers handlers);
 
   void add_packet(QueuedPacket packet);
   // It passes after the packets that have arrived before it.
@@ -76,6 +82,8 @@ class ConnectionTracker {
   void handle_outcome(ScreenedConnection::Outcome outcome);
   void handle_timeout();
   [[nodiscard]] bool is_reset_pending() const { return phase_ == Phase::Draining; }
+  [[nodiscard]] bool has_socket() const { return socket_.kind != kNoConnection; }
+  void start_drain();
   void continue_reset();
   void send_reset();
 
@@ -83,14 +91,14 @@ class ConnectionTracker {
   RelayClient& relay_;
   std::size_t listener_index_;
   FlowLocation location_;
+  ReplyWaitBudget& reply_wait_budget_;
   Handlers handlers_;
   Phase phase_ = Phase::Following;
   std::unique_ptr<ScreenedConnection> connection_;
   std::vector<QueuedPacket> waiting_packets_;
   std::optional<QueuedPacket> rejected_packet_;  // Only if the handshake may be incomplete.
   std::uint64_t request_id_ = 0;
-  bool has_full_socket_ = false;
-  bool has_socket_ = false;                  // At the last query.
+  ConnectionState socket_{};                 // At the last query.
   std::size_t unqueried_bytes_ = 0;          // Of input since then.
   std::optional<std::int64_t> queried_end_;  // ScreenedStream::find_unacknowledged_end then.
   Duration query_interval_{};

@@ -189,11 +189,6 @@ class Attachment {
     const PacketHeader& header = packet.get_header();
     // After TCP Fast Open has failed, the client sends its data again behind the handshake.
     if (!packet.get_payload() || (header.tcp_flags & kTcpSyn) != 0) return;
-    // TCP removes an urgent byte from the stream, which no replay does. So it is unscreened input.
-    if ((header.tcp_flags & kTcpUrgent) != 0) {
-      if (!service_.screening.get_coverage().is_covered) return;
-      ++service_.counters.unscreened_frame_count;
-    }
     const std::optional<std::size_t> listener_index = find_screened_listener(header);
     // The lease has just expired.
     if (!listener_index) return holder_.hold_input(std::move(packet));

@@ -115,7 +115,7 @@ PacketScreener::Entry& PacketScreener::find_or_create_session(const QueuedPacket
         std::make_unique<ScreenedFlow>(service_, relay_, holder_, listener_index, location, on_end);
   } else {
     entry.connection = std::make_unique<ConnectionTracker>(
-        service_, relay_, listener_index, location,
+        service_, relay_, listener_index, location, reply_wait_budget_,
         ConnectionTracker::Handlers{
             std::bind_front(&PacketScreener::read_history, this, location.flow),
             [this] { return stream_bytes_ <= get_stream_budget(); }, on_end});

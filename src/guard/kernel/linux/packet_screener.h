@@ -83,6 +83,7 @@ class PacketScreener {
   CaptureRings rings_;
   BypassWriter& bypass_;
   RingCursors cursors_;  // The sessions have been given the records before them.
+  ConnectionTracker::ReplyWaitBudget reply_wait_budget_;
   std::map<Key, Entry> sessions_;
   std::list<Key> input_order_;  // The session with the oldest input is first.
   std::unordered_map<std::uint64_t, Key> keys_by_session_id_;

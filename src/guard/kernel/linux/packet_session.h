@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "guard/kernel/linux/pending_replies.h"
 #include "guard/kernel/linux/relay_client.h"
 #include "guard/kernel/linux/tls_input.h"
 #include "guard/proxy/client_session.h"
@@ -22,6 +23,7 @@ class PacketSession : public ClientSession {
     if (!session.is_answered)
       session.last_input_time += std::max(Duration(), get_current_time() - record.get_time());
     inspector_.add_output(plaintext ? *plaintext : record.data);
+    pending_replies_.add_reply(plaintext ? *plaintext : record.data);
     session.is_answered = true;
   }
 
@@ -55,6 +57,7 @@ class PacketSession : public ClientSession {
   RelayClient& relay_;
   FlowLocation location_;
   std::optional<TlsInput> tls_;
+  PendingReplies pending_replies_{get_listener().framing};
   bool has_server_hello_ = false;  // In what is still treated as plain text.
 
  private:

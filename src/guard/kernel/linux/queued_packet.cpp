@@ -24,7 +24,9 @@ QueuedPacket::State::~State() {
 void QueuedPacket::accept() {
   const bool is_stale = get_protocol() == Protocol::Tcp && !is_reset() &&
                         (was_held() || get_current_time() > get_arrival_time() + kMinStaleAge);
-  send_verdict(is_stale && is_replaceable() ? PacketVerdict::AcceptCopy : PacketVerdict::Accept);
+  send_verdict(state_->copy.is_modified || (is_stale && is_replaceable())
+                   ? PacketVerdict::AcceptCopy
+                   : PacketVerdict::Accept);
 }
 
 void QueuedPacket::accept_prefix(std::size_t payload_bytes) {
@@ -69,6 +71,16 @@ bool QueuedPacket::append_segment(QueuedPacket& next) {
   header.payload_length += std::exchange(next_header.payload_length, 0);
   state_->appended_segments.push_back(std::move(next));
   return true;
+}
+
+std::optional<std::uint32_t> QueuedPacket::get_urgent_sequence() const {
+  return is_urgent() ? TcpSegment(state_->copy.bytes).get_urgent_sequence() : std::nullopt;
+}
+
+void QueuedPacket::clear_urgent_pointer() {
+  TcpSegment(state_->copy.bytes).clear_urgent_pointer();
+  state_->copy.header.tcp_flags &= ~kTcpUrgent;
+  state_->copy.is_modified = true;
 }
 
 void QueuedPacket::sample_clock(ClientClock& clock) const {

@@ -32,6 +32,7 @@ struct PacketCopy {
   Bytes bytes;                // The whole IP packet, or nothing.
   bool is_discarded = false;  // The kernel no longer has it.
   bool was_held = false;      // It has waited for the gate or a restart.
+  bool is_modified = false;   // The kernel's packet differs from `bytes`.
   // The value of screening_generation when it was allowed to pass.
   std::optional<std::uint64_t> approval_generation{};
   // From the earlier copies of a SYN.
@@ -71,6 +72,9 @@ class QueuedPacket {
   // A client retransmits only its first segment, and from an acknowledgement of the others alone it
   // would take their wait for its round-trip time.
   [[nodiscard]] bool append_segment(QueuedPacket& next);
+  // These two require get_payload(), and the second is_replaceable().
+  [[nodiscard]] std::optional<std::uint32_t> get_urgent_sequence() const;
+  void clear_urgent_pointer();
   // These six are for TCP. The last three are for a SYN.
   [[nodiscard]] bool is_replaceable() const;
   void sample_clock(ClientClock& clock) const;
@@ -87,6 +91,7 @@ class QueuedPacket {
   }
   [[nodiscard]] bool is_expired(const GuardServiceSettings& settings, TimePoint current_time) const;
   [[nodiscard]] bool is_reset() const { return (get_header().tcp_flags & kTcpReset) != 0; }
+  [[nodiscard]] bool is_urgent() const { return (get_header().tcp_flags & kTcpUrgent) != 0; }
   [[nodiscard]] bool is_connection_request() const {
     return (get_header().tcp_flags & (kTcpSyn | kTcpAck | kTcpReset)) == kTcpSyn;
   }

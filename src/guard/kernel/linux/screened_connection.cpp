@@ -58,6 +58,7 @@ void ScreenedConnection::add_history(const CapturedSession* session) {
     follow_tls_upgrade(history, received_bytes);
   }
   record_events(history, inspector_);
+  forwarded_frame_count_ = inspector_.get_session().record.get_view().total_frame_count;
   if (inspector_.get_session().has_capture_gap) ++service_.counters.capture_gap_count;
 }
 
@@ -88,7 +89,36 @@ bool ScreenedConnection::matches_socket(const ConnectionState& socket) const {
          stream_.matches_socket(socket.receive_next);
 }
 
-void ScreenedConnection::add_packet(QueuedPacket packet) {
+ReplyDrain::Expectation ScreenedConnection::get_reply_expectation() const {
+  using Expectation = ReplyDrain::Expectation;
+  const LoggedSession& session = inspector_.get_session();
+  if (!awaits_reply()) return Expectation::None;
+  if (service_.screening.expects_reply(session)) return Expectation::CertainReply;
+  // A line may be only a part of a request.
+  return session.ends_request && get_listener().framing != Framing::Line
+             ? Expectation::Reply
+             : Expectation::PossibleReply;
+}
+
+bool ScreenedConnection::check_urgent_pointer(QueuedPacket& packet, const ConnectionState& socket) {
+  using UrgentAction = ScreenedStream::UrgentAction;
+  if (packet.is_urgent() && socket.kind != kFullConnection) return false;
+  const PacketHeader& header = packet.get_header();
+  const UrgentAction action = stream_.add_urgent_pointer(
+      header.sequence, header.payload_length,
+      socket.has_inline_urgent_data != 0 ? std::nullopt : packet.get_urgent_sequence(),
+      socket.read_next);
+  if (action != UrgentAction::ClearPointer) return action == UrgentAction::Keep;
+  if (packet.is_replaceable()) {
+    packet.clear_urgent_pointer();
+    return true;
+  }
+  if (!may_pass_unscreened()) return false;
+  ++service_.counters.unscreened_frame_count;
+  return true;
+}
+
+void ScreenedConnection::add_packet(QueuedPacket packet, const ConnectionState& socket) {
   if (has_conflict_) return;
   const PacketHeader& header = packet.get_header();
   if ((header.tcp_flags & kTcpReset) != 0) {
@@ -96,6 +126,7 @@ void ScreenedConnection::add_packet(QueuedPacket packet) {
     held_packets_.emplace(held_packets_.rbegin()->first, std::move(packet));
     return;
   }
+  if (!check_urgent_pointer(packet, socket)) return;
   record_packet(packet);
   const auto [action, release_offset] = stream_.add_segment(
       header.sequence, packet.get_payload().value(), (header.tcp_flags & kTcpFin) != 0);
@@ -169,6 +200,9 @@ ScreenedConnection::WaitReason ScreenedConnection::screen_input() {
 }
 
 void ScreenedConnection::send_to_backend(ByteView input) {
+  const std::uint64_t frame_count = inspector_.get_session().record.get_view().total_frame_count;
+  pending_replies_.add_input(input, frame_count - std::min(frame_count, forwarded_frame_count_));
+  forwarded_frame_count_ = frame_count;
   if (tls_) tls_->approve_plaintext(input.size());
   stream_.approve_input(tls_ ? tls_->take_approved_bytes() : input.size());
 }
@@ -234,7 +268,7 @@ bool ScreenedConnection::must_await_service_read(TimePoint current_time) {
       (!session.is_answered || service_.screening.must_screen_end(session, current_time)) &&
       count_unread_tcp_bytes(relay_.get_diagnostics_socket(location_),
                              get_service_endpoint(location_.flow).data(),
-                             session.client.data()) > 0;
+                             session.client.data()) > stream_.count_trailing_urgent_bytes();
   read_poll_count_ = has_unread_input ? read_poll_count_ + 1 : 0;
   return has_unread_input && read_poll_count_ <= kMaxReadPollCount;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "guard/kernel/linux/packet_session.h"
+#include "guard/kernel/linux/reply_drain.h"
 #include "guard/kernel/linux/screened_stream.h"
 #include "guard/kernel/linux/session_assembly.h"
 
@@ -22,7 +23,8 @@ class ScreenedConnection final : public PacketSession {
 
   // Takes the earlier input from the capture. What is missing there is a gap.
   void add_history(const CapturedSession* session);
-  void add_packet(QueuedPacket packet);
+  // An urgent segment requires a recent `socket`.
+  void add_packet(QueuedPacket packet, const ConnectionState& socket);
   // Call it before destruction to have the held packets queued again, and not dropped.
   void repeat_packets();
 
@@ -42,18 +44,16 @@ class ScreenedConnection final : public PacketSession {
   [[nodiscard]] bool awaits_reply() const {
     return !inspector_.get_session().is_answered && !inspector_.get_session().record.empty();
   }
-  [[nodiscard]] bool expects_reply() const {
-    const LoggedSession& session = inspector_.get_session();
-    // A line may be only a part of a request.
-    return awaits_reply() && (service_.screening.expects_reply(session) ||
-                              (session.ends_request && get_listener().framing != Framing::Line));
-  }
+  [[nodiscard]] ReplyDrain::Expectation get_reply_expectation() const;
+  [[nodiscard]] const PendingReplies& get_pending_replies() const { return pending_replies_; }
 
  private:
   void resume_transfer() override;
   void abort_session() override { on_outcome_(Outcome::TimedOut); }
   void send_to_backend(ByteView input) override;
 
+  // Returns false if the segment must be dropped.
+  [[nodiscard]] bool check_urgent_pointer(QueuedPacket& packet, const ConnectionState& socket);
   void follow_tls_upgrade(std::vector<SessionEvent>& history, std::int64_t received_bytes);
   [[nodiscard]] WaitReason screen_input();
   [[nodiscard]] bool may_pass_unscreened() const;
@@ -68,6 +68,7 @@ class ScreenedConnection final : public PacketSession {
   ScreenedStream stream_;
   std::multimap<std::int64_t, QueuedPacket> held_packets_;  // By their release offset.
   std::function<void(Outcome)> on_outcome_;
+  std::uint64_t forwarded_frame_count_ = 0;
   std::uint32_t read_poll_count_ = 0;
   std::optional<TimePoint> secret_wait_time_;  // Since when the next record lacks its secret.
   bool has_conflict_ = false;

@@ -1,12 +1,36 @@
 #include "guard/kernel/linux/screened_stream.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace tocsin {
 
 std::int64_t ScreenedStream::to_offset(std::uint32_t sequence) const {
   const auto end_sequence = static_cast<std::uint32_t>(first_sequence_ + contiguous_end_);
   return contiguous_end_ + static_cast<std::int32_t>(sequence - end_sequence);
+}
+
+ScreenedStream::UrgentAction ScreenedStream::add_urgent_pointer(
+    std::uint32_t sequence, std::size_t payload_bytes, std::optional<std::uint32_t> urgent_sequence,
+    std::uint32_t read_next) {
+  const std::int64_t begin = to_offset(sequence);
+  const std::int64_t end = begin + static_cast<std::int64_t>(payload_bytes);
+  const std::optional<std::int64_t> offset =
+      urgent_sequence ? std::optional(to_offset(*urgent_sequence)) : std::nullopt;
+  if (offset == urgent_offset_) return UrgentAction::Keep;
+  const bool is_pending = urgent_offset_ && *urgent_offset_ >= acknowledged_end_;
+  // TCP may have discarded the segment with the pointer, and would take that byte as a normal one.
+  if (is_pending && begin <= *urgent_offset_ && *urgent_offset_ < end) return UrgentAction::Drop;
+  if (!offset) return UrgentAction::Keep;
+  // The segment with the byte has the pointer too. A byte that came without it stays a normal one.
+  if (*offset >= end || *offset < contiguous_end_ || skip_passed_range(*offset) > *offset)
+    return UrgentAction::ClearPointer;
+  // A new pointer returns the previous byte to the stream, unless the service has read up to it.
+  if (begin > contiguous_end_ || is_pending ||
+      (urgent_offset_ && to_offset(read_next) < *urgent_offset_))
+    return UrgentAction::Drop;
+  urgent_offset_ = offset;
+  return UrgentAction::Keep;
 }
 
 ScreenedStream::Decision ScreenedStream::add_segment(std::uint32_t sequence, ByteView payload,
@@ -65,8 +89,25 @@ std::int64_t ScreenedStream::skip_passed_range(std::int64_t offset) const {
 void ScreenedStream::take_input(const std::function<void(ByteView)>& visitor) {
   const SegmentMap::Pieces& pieces = bytes_.get_pieces();
   for (auto piece = pieces.find(taken_end_); taken_end_ < contiguous_end_; ++piece) {
-    visitor(piece->second.bytes);
-    taken_end_ += std::ssize(piece->second.bytes);
+    ByteView bytes = piece->second.bytes;
+    const std::int64_t urgent_index = urgent_offset_.value_or(-1) - taken_end_;
+    taken_end_ += std::ssize(bytes);
+    if (urgent_index >= 0 && urgent_index < std::ssize(bytes)) {
+      if (urgent_index > 0) visitor(bytes.substr(0, urgent_index));
+      bytes.remove_prefix(urgent_index + 1);
+    }
+    if (!bytes.empty()) visitor(bytes);
+  }
+  approve_input(0);
+}
+
+void ScreenedStream::approve_input(std::size_t byte_count) {
+  const std::int64_t begin =
+      std::exchange(approved_end_, approved_end_ + static_cast<std::int64_t>(byte_count));
+  if (urgent_offset_ && begin <= *urgent_offset_ && *urgent_offset_ <= approved_end_ &&
+      *urgent_offset_ < taken_end_) {
+    approved_urgent_offset_ = urgent_offset_;
+    ++approved_end_;
   }
 }
 

@@ -18,6 +18,8 @@ namespace tocsin {
 // A segment beyond a hole passes at once, because holding it would suppress SACK, and PAWS would
 // discard it later. The service cannot read it before the hole is filled, so the segment that fills
 // the hole waits for both.
+//
+// Without SO_OOBINLINE, TCP removes an urgent byte from the stream, and so does take_input.
 class ScreenedStream {
  public:
   enum class Action : std::uint8_t {
@@ -31,18 +33,26 @@ class ScreenedStream {
     std::int64_t release_offset = 0;
   };
 
+  enum class UrgentAction : std::uint8_t { Keep, ClearPointer, Drop };
+
   static constexpr std::int64_t kMaxWindowBytes = std::int64_t{8} << 20;
   static constexpr std::size_t kMaxPassedRangeCount = 1024;
 
   // receive_next is the sequence number that the socket expects.
   explicit ScreenedStream(std::uint32_t receive_next) : first_sequence_(receive_next) {}
 
+  // Call it before add_segment. The segments that it lets pass agree on which bytes TCP removes.
+  // urgent_sequence is absent if the segment removes none. The service has read up to read_next.
+  [[nodiscard]] UrgentAction add_urgent_pointer(std::uint32_t sequence, std::size_t payload_bytes,
+                                                std::optional<std::uint32_t> urgent_sequence,
+                                                std::uint32_t read_next);
   [[nodiscard]] Decision add_segment(std::uint32_t sequence, ByteView payload, bool has_fin);
   // For a segment that may have reached the socket before this object existed.
   void add_passed_segment(std::uint32_t sequence, ByteView payload);
   // Visits the bytes that have become contiguous since the last call, in order.
   void take_input(const std::function<void(ByteView)>& visitor);
-  void approve_input(std::size_t byte_count) { approved_end_ += std::int64_t(byte_count); }
+  // byte_count is of the bytes that take_input has visited.
+  void approve_input(std::size_t byte_count);
   // Requires awaits_end_approval.
   void approve_end() { ++approved_end_; }
   // The socket has received everything before that sequence number, so no comparison needs it.
@@ -64,6 +74,10 @@ class ScreenedStream {
   }
   // Whether the socket has received exactly this stream so far, if it expects receive_next.
   [[nodiscard]] bool matches_socket(std::uint32_t receive_next) const;
+  // The socket counts an urgent byte as unread until the service has read past it.
+  [[nodiscard]] std::size_t count_trailing_urgent_bytes() const {
+    return approved_urgent_offset_ == approved_end_ - 1 ? 1 : 0;
+  }
   [[nodiscard]] bool has_ended() const { return end_offset_.has_value(); }
   [[nodiscard]] bool awaits_end_approval() const { return end_offset_ == approved_end_; }
   [[nodiscard]] bool is_end_acknowledged() const { return end_offset_ == acknowledged_end_ - 1; }
@@ -90,7 +104,9 @@ class ScreenedStream {
   std::int64_t approved_end_ = 0;
   std::int64_t taken_end_ = 0;
   std::int64_t contiguous_end_ = 0;
-  std::optional<std::int64_t> end_offset_;  // Of the FIN.
+  std::optional<std::int64_t> end_offset_;     // Of the FIN.
+  std::optional<std::int64_t> urgent_offset_;  // Of the latest byte that TCP removes.
+  std::optional<std::int64_t> approved_urgent_offset_;
 };
 
 }  // namespace tocsin
