@@ -129,6 +129,9 @@ void PacketQueue::add_verdict_for_all(int verdict) {
 
 // The kernel reports a packet that it has already discarded to the reader.
 void PacketQueue::send_verdicts() {
+  if (const auto number = std::exchange(confirmation_number_, std::nullopt))
+    verdicts_ +=
+        get_message_bytes({sizeof(nlmsghdr), NLMSG_NOOP, NLM_F_REQUEST | NLM_F_ACK, *number});
   if (!verdicts_.empty()) send(socket_->get(), verdicts_.data(), verdicts_.size(), 0);
   verdicts_.clear();
 }

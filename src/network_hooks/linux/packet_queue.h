@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "common/bytes.h"
 #include "common/result.h"
@@ -26,11 +27,13 @@ class PacketQueue {
   // Ends the queue, of whose socket a guard may keep a duplicate. That drops the remaining packets.
   void unbind_socket();
 
-  // These four take effect at send_verdicts. A replacement has at most kQueueCopyBytes.
+  // These five take effect at send_verdicts. A replacement has at most kQueueCopyBytes.
   void accept_packet(std::uint32_t packet_id, std::uint32_t mark, ByteView replacement = {});
   void accept_all_packets();
   void drop_packet(std::uint32_t packet_id);
   void repeat_packet(std::uint32_t packet_id);
+  // The reader gets an acknowledgement with that sequence number.
+  void confirm_verdicts(std::uint32_t number) { confirmation_number_ = number; }
   void send_verdicts();
 
   // For a new reader: each packet without a verdict is delivered again, once.
@@ -55,6 +58,7 @@ class PacketQueue {
   std::uint64_t id_;
   std::uint32_t recent_packet_id_;
   Bytes verdicts_;
+  std::optional<std::uint32_t> confirmation_number_;
 };
 
 }  // namespace tocsin

@@ -19,6 +19,8 @@ struct RelayRequest {
     // From a new guard. The replies are Memory, then Queue for each namespace. The packets that an
     // earlier guard left are queued again.
     Start,
+    // If Accept or Repeat has a `flow`, the kernel confirms it on the queue's socket. The loader
+    // cannot end between the two, as it can before it writes handled_request_number.
     Accept,
     Drop,
     Repeat,  // The packet passes the firewall's match again.

@@ -119,6 +119,8 @@ void ServiceRelay::handle_request(const RelayRequest& request, std::vector<Relay
   if (entry == queues_.end()) return;
   auto& [network, packets] = entry->second;
   const auto packet_id = static_cast<std::uint32_t>(request.id);
+  if ((request.type == Type::Accept || request.type == Type::Repeat) && request.flow != FlowKey{})
+    packets.confirm_verdicts(request.number);
   if (request.type == Type::Accept)
     return packets.accept_packet(packet_id, maps_.record.verdict_mark);
   if (request.type == Type::Drop) return packets.drop_packet(packet_id);

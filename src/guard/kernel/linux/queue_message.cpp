@@ -22,6 +22,19 @@ std::optional<std::uint32_t> parse_failed_verdict(ByteView message) {
   return ntohl(body.verdict.id);
 }
 
+std::optional<std::uint32_t> parse_confirmation(ByteView message) {
+  struct Acknowledgement {
+    nlmsghdr header;
+    nlmsgerr error;
+  } body{};
+  if (message.size() < sizeof(body)) return std::nullopt;
+  std::memcpy(&body, message.data(), sizeof(body));
+  if (body.header.nlmsg_type != NLMSG_ERROR || body.error.error != 0 ||
+      body.error.msg.nlmsg_type != NLMSG_NOOP)
+    return std::nullopt;
+  return body.error.msg.nlmsg_seq;
+}
+
 std::optional<Bytes> find_packet_tail(const ServiceControl& control, std::uint32_t first_number,
                                       const QueueMessage& message) {
   const auto get_end_number = [&] {

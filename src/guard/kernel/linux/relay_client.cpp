@@ -82,12 +82,19 @@ void RelayClient::close_channel() {
   set_watched(channel_.get_socket(), false);
   channel_.close();
   error_ = "the loader has ended or detached the service, so input that must wait is dropped";
+  for (auto& [request_number, copy] : std::exchange(unconfirmed_datagrams_, {})) {
+    const auto queue = queues_.find(copy.namespace_cookie);
+    const auto number = queue == queues_.end() ? std::nullopt : queue->second.confirmed_number;
+    if (number && !copy.is_discarded && is_number_reached(request_number, *number)) {
+      release_capacity(copy.header);
+    } else {
+      orphaned_datagrams_.push_back(std::move(copy));
+    }
+  }
   for (auto& [namespace_cookie, queue] : queues_) {
     set_watched(queue.socket, false);
     queue = {queue.id};
   }
-  for (UnconfirmedDatagram& datagram : std::exchange(unconfirmed_datagrams_, {}))
-    orphaned_datagrams_.push_back(std::move(datagram.copy));
 }
 
 void RelayClient::set_watched(const FileDescriptor& socket, bool is_watched) const {
@@ -129,8 +136,9 @@ void RelayClient::send_verdict(PacketCopy copy, PacketVerdict verdict) {
     return release_capacity(copy.header);
   const bool is_open = queue->second.socket.is_valid();
   if (is_open && !(copy.is_discarded && verdict == PacketVerdict::Drop)) {
-    const RelayRequest request{get_request_type(copy, verdict), copy.interface_index,
-                               copy.namespace_cookie, copy.packet_id};
+    const RelayRequest request{
+        get_request_type(copy, verdict), copy.interface_index, copy.namespace_cookie,
+        copy.packet_id, copy.header.protocol == kIpProtocolUdp ? copy.header.flow : FlowKey{}};
     channel_.add_request(request, request.has_packet() ? ByteView(copy.bytes) : ByteView());
   }
   if (copy.header.protocol != kIpProtocolUdp || verdict == PacketVerdict::Drop ||
@@ -304,6 +312,8 @@ bool RelayClient::read_queue(std::uint64_t namespace_cookie, Queue& queue,
         handle_packet(namespace_cookie, queue, *message);
       } else if (const auto packet_id = parse_failed_verdict(bytes)) {
         handle_failed_verdict(queue, *packet_id);
+      } else if (const auto number = parse_confirmation(bytes)) {
+        queue.confirmed_number = number;
       }
     } else if (errno == ENOBUFS) {
       loss_warnings_.record_loss(LossCause::KernelQueue);
@@ -373,6 +383,11 @@ bool RelayClient::reserve_capacity(const PacketHeader& header) {
     return false;
   std::size_t& client_bytes = client_bytes_[get_share_key(header)];
   if (queued_bytes_ >= limit_bytes / 2 && client_bytes >= limit_bytes / kClientShareDivisor)
+    return false;
+  // If some clients filled the queue, the others would lose whole windows, and back off for
+  // minutes.
+  if (queued_bytes_ >= limit_bytes / 2 && header.protocol == kIpProtocolTcp &&
+      client_bytes > limit_bytes / 2 / client_bytes_.size() && !handlers_.must_hold(header))
     return false;
   client_bytes += get_cost(header);
   queued_bytes_ += get_cost(header);

@@ -102,6 +102,7 @@ class RelayClient {
     // From the previous channel, by their first bytes. The loader has queued these again, unless
     // the kernel had discarded them.
     std::multimap<Bytes, PacketCopy, std::less<>> expected_datagrams;
+    std::optional<std::uint32_t> confirmed_number;  // The kernel has the verdicts up to it.
   };
 
   struct UnconfirmedDatagram {

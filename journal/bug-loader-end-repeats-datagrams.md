@@ -1,0 +1,13 @@
+# The end of the loader could deliver a datagram twice
+
+Found by an independent model tester at 14498a48.
+
+**Symptom.** With repeated kills of the loader during a release, 1 to 5 datagrams arrived twice.
+
+**Cause.** The loader sent the verdicts and then stored the request's number. A signal takes effect between the two, so the guard injected its copies of delivered datagrams.
+
+**Fix.** The same `send` asks the kernel for an acknowledgement, which the guard reads from the queue's socket. Storing the number first was rejected: it turns the duplicate into a loss.
+
+**Tests.** `repeats_no_datagram_whose_verdict_the_loader_has_not_reported`.
+
+**Cost.** The guard reads one more message for each batch of verdicts on datagrams. An injection can still be repeated in this way.
