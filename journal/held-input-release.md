@@ -41,6 +41,14 @@ These first choices were wrong, and a review by a model tester showed each:
 
 ## Open
 
+- A held broadcast or multicast waits for other programs too. The queue has one packet for all receivers, so a fix needs a second one. These options were only read, and none was built:
+
+  | Second packet | Obstacle |
+  |---|---|
+  | The guard passes the original to the others, and injects its copy later | A raw socket also sends a broadcast to the network. Through the loopback interface it misses a group's members and a socket that is bound to an interface. The service's input would no longer survive a restart of the guard. |
+  | `dup` in the firewall | It routes the copy anew, with the same change of interface. |
+  | A clone at each interface's ingress | It keeps the interface. It needs a further program on every interface, and the socket hook must drop the held original at all foreign sockets. This is the one to try. |
+
 - A connection that the service closes during a closure [cannot get its input](kernel-lost-input.md#why-no-fix-exists).
 
 `KernelTransparency` sends one seeded workload to a bare and an attached service, over a link with delay and loss. Before this change it failed with a filter, and passed without one.
