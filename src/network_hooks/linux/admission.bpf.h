@@ -181,6 +181,7 @@ static __noinline int enforce_policy(const struct Service* service, struct __sk_
   if (has_verdict && packet->protocol == kIpProtocolUdp) {
     const __u64 cookie = bpf_get_socket_cookie(skb);
     service->control->receiver_cookies[bound_index(cookie, kReceiverCookieCount)] = cookie;
+    service->control->delivered_injection_number = service->control->started_injection_number;
   }
   if (is_denied(service, skb, packet)) {
     __sync_fetch_and_add(&counters->denied_count, 1);

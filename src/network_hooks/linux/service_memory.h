@@ -186,6 +186,10 @@ struct ServiceControl {
   __s64 ordered_datagram_count;
   __u64 order_deadline_ns;
   __u64 connection_order_deadline_ns;  // Until then new SYNs are queued behind the held ones.
+  // The loader writes the number of an InjectAcceptedDatagram before it sends the datagram, and the
+  // socket hook copies it. The loader may end before it writes handled_request_number.
+  __u32 started_injection_number;
+  __u32 delivered_injection_number;
   // Of the service's sockets that have received a datagram from the guard, modulo the count.
   __u64 receiver_cookies[kReceiverCookieCount];
   struct PacketTail packet_tails[kPacketTailCount];

@@ -161,6 +161,7 @@ void ServiceRelay::handle_packet_request(const RelayRequest& request, ByteView p
   const std::uint32_t mark =
       request.type == RelayRequest::Type::InjectAcceptedDatagram ? maps_.record.verdict_mark : 0;
   packets.send_verdicts();  // They precede it.
+  std::atomic_ref(maps_.control->started_injection_number).store(request.number);
   if (!is_own || header->protocol != kIpProtocolUdp ||
       !network->inject_packet(packet, header->flow, request.interface_index, mark))
     ++std::atomic_ref(maps_.control->counters.lost_input_count);

@@ -71,6 +71,46 @@ class KernelLostInput : public KernelFixture, public testing::WithParamInterface
     EXPECT_EQ(receive_datagram(), "last");
     EXPECT_EQ(get_status().counters.lost_input_count, 0U);
   }
+
+  // The loader ends as if just before it had written handled_request_number.
+  void expect_one_delivery_without_report(bool is_discarded) {
+    // An activation blocks the loader's thread.
+    const auto is_blocking = std::make_shared<std::atomic<bool>>(false);
+    attachment_.activated_ports = {{IPPROTO_TCP, {}, kPort + 1}};
+    attachment_.on_activation = [is_blocking] { is_blocking->wait(true); };
+    TestSocket client = send_held_datagrams(1);
+    if (is_discarded) {
+      hooks_.reset();
+      load_hooks();
+    }
+    const FileDescriptor channel = require_value(hooks_->attach_service(attachment_));
+    guard_->set_kernel_channel(settings_.name, FileDescriptor(dup(channel.get())));
+    await_guard();
+    if (!is_discarded) wait_for_counter(&GuardCounters::held_count, 2);
+    const CaptureRings rings = map_service_memory();
+    const std::uint32_t number = load_shared(rings.get_control().handled_request_number);
+    const RelayRequest request{.type = RelayRequest::Type::Activate,
+                               .flow = {.service_port = kPort + 1},
+                               .number = number};
+    *is_blocking = true;
+    ASSERT_GT(send(channel.get(), &request, sizeof(request), 0), 0);
+    open_gate();
+    EXPECT_TRUE(wait_until([&] { return !get_status().listen_error.empty(); }));
+    pause_guard();
+    *is_blocking = false;
+    is_blocking->notify_all();
+    EXPECT_EQ(receive_datagram(), "0");
+    kill_loader();
+    store_shared(rings.get_control().handled_request_number, number);
+    resume_guard();
+    load_hooks();
+    connect_guard();
+    open_gate();
+    client.send_bytes("last");
+    EXPECT_EQ(receive_datagram(), "last");
+    run_until([] { return read_queue_counter(QueueColumn::Length) == 0; });
+    EXPECT_FALSE(has_service_input());
+  }
 };
 
 INSTANTIATE_TEST_SUITE_P(Addresses, KernelLostInput, testing::Values("10.1.1.1", "::1"));
@@ -178,36 +218,11 @@ TEST_P(KernelLostInput, paces_screened_datagrams_whose_verdicts_wait_for_the_loa
 }
 
 TEST_P(KernelLostInput, repeats_no_datagram_whose_verdict_the_loader_has_not_reported) {
-  // An activation blocks the loader's thread.
-  const auto is_blocking = std::make_shared<std::atomic<bool>>(false);
-  attachment_.activated_ports = {{IPPROTO_TCP, {}, kPort + 1}};
-  attachment_.on_activation = [is_blocking] { is_blocking->wait(true); };
-  TestSocket client = send_held_datagrams(1);
-  const FileDescriptor channel = require_value(hooks_->attach_service(attachment_));
-  guard_->set_kernel_channel(settings_.name, FileDescriptor(dup(channel.get())));
-  wait_for_counter(&GuardCounters::held_count, 2);
-  const CaptureRings rings = map_service_memory();
-  const std::uint32_t number = load_shared(rings.get_control().handled_request_number);
-  const RelayRequest request{
-      .type = RelayRequest::Type::Activate, .flow = {.service_port = kPort + 1}, .number = number};
-  *is_blocking = true;
-  ASSERT_GT(send(channel.get(), &request, sizeof(request), 0), 0);
-  open_gate();
-  EXPECT_TRUE(wait_until([&] { return !get_status().listen_error.empty(); }));
-  pause_guard();
-  *is_blocking = false;
-  is_blocking->notify_all();
-  EXPECT_EQ(receive_datagram(), "0");
-  kill_loader();
-  store_shared(rings.get_control().handled_request_number, number);
-  resume_guard();
-  load_hooks();
-  connect_guard();
-  open_gate();
-  client.send_bytes("last");
-  EXPECT_EQ(receive_datagram(), "last");
-  run_until([] { return read_queue_counter(QueueColumn::Length) == 0; });
-  EXPECT_FALSE(has_service_input());
+  expect_one_delivery_without_report(/*is_discarded=*/false);
+}
+
+TEST_P(KernelLostInput, repeats_no_datagram_whose_injection_the_loader_has_not_reported) {
+  expect_one_delivery_without_report(/*is_discarded=*/true);
 }
 
 // The test sends the verdict in the place of the guard.

@@ -85,7 +85,9 @@ void RelayClient::close_channel() {
   for (auto& [request_number, copy] : std::exchange(unconfirmed_datagrams_, {})) {
     const auto queue = queues_.find(copy.namespace_cookie);
     const auto number = queue == queues_.end() ? std::nullopt : queue->second.confirmed_number;
-    if (number && !copy.is_discarded && is_number_reached(request_number, *number)) {
+    if (copy.is_discarded
+            ? request_number == load_shared(rings_->get_control().delivered_injection_number)
+            : number && is_number_reached(request_number, *number)) {
       release_capacity(copy.header);
     } else {
       orphaned_datagrams_.push_back(std::move(copy));
