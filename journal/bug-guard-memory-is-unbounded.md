@@ -15,6 +15,8 @@ Found by an independent model tester at 0c3dafc4.
 | Reduce an idle session to no frame at all | Rejected by reading: observe mode and the verifier expect a last frame. |
 | A permanent `oom_score_adj` for the guard | Rejected: killing a small guard frees nothing, and resets the proxy's clients. |
 
-**Tests.** `bounds_idle_sessions_whose_single_frame_exceeds_their_share`, `shrinks_the_history_of_open_connections_and_their_oom_score`, `test_guard_gives_up_the_history_of_idle_connections`.
+The first version measured the reserve for exempt clients from the new limit. A reviewer showed that a fall of the limit during a closure then left them none, so it now starts above what is already held.
+
+**Tests.** `serves_an_exempt_client_while_more_than_a_lowered_limit_is_held`, `bounds_idle_sessions_whose_single_frame_exceeds_their_share`, `shrinks_the_history_of_open_connections_and_their_oom_score`, `test_guard_gives_up_the_history_of_idle_connections`.
 
 **Cost.** With under 384 MiB available, a closed gate holds less than 48 MiB. Under pressure idle sessions get a gap, so a variant on one can cost a restart.

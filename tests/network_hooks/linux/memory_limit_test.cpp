@@ -105,6 +105,20 @@ TEST_F(KernelMemoryLimit, reports_the_reset_of_a_client_whose_discarded_segments
   open_connection().exchange_messages();
 }
 
+TEST_F(KernelMemoryLimit, serves_an_exempt_client_while_more_than_a_lowered_limit_is_held) {
+  use_udp();
+  settings_.exempt_networks = {*parse_ip_network("127.0.0.2/32")};
+  start_screened_service();
+  close_gate();
+  for (std::size_t number = 1; number * kSegmentBytes < kLimitBytes; ++number) {
+    TestSocket client = connect_client();
+    send_held_input(client, Bytes(kSegmentBytes, 'x'));
+  }
+  set_min_limit();
+  connect_client("127.0.0.2").send_bytes("request");
+  EXPECT_EQ(receive_datagram(), "request");
+}
+
 TEST_F(KernelMemoryLimit, shrinks_the_history_of_open_connections_and_their_oom_score) {
   start_screened_service();
   const Bytes initial_score = read_oom_score();

@@ -380,8 +380,10 @@ void RelayClient::restore_datagram(PacketCopy copy) {
 
 bool RelayClient::reserve_capacity(const PacketHeader& header) {
   const std::size_t limit_bytes = get_queue_limit();
+  reserve_start_bytes_ = std::max(limit_bytes, std::min(reserve_start_bytes_, queued_bytes_));
   if (queued_bytes_ >= limit_bytes &&
-      (queued_bytes_ >= limit_bytes + limit_bytes / kReserveDivisor || handlers_.must_hold(header)))
+      (queued_bytes_ >= reserve_start_bytes_ + limit_bytes / kReserveDivisor ||
+       handlers_.must_hold(header)))
     return false;
   std::size_t& client_bytes = client_bytes_[get_share_key(header)];
   if (queued_bytes_ >= limit_bytes / 2 && client_bytes >= limit_bytes / kClientShareDivisor)
@@ -389,7 +391,10 @@ bool RelayClient::reserve_capacity(const PacketHeader& header) {
   // If some clients filled the queue, the others would lose whole windows, and back off for
   // minutes.
   if (queued_bytes_ >= limit_bytes / 2 && header.protocol == kIpProtocolTcp &&
-      client_bytes > limit_bytes / 2 / client_bytes_.size() && !handlers_.must_hold(header))
+      client_bytes > limit_bytes / 2 / client_bytes_.size() &&
+      service_.gate.get_state(service_.settings.gate_policy, get_current_time()) !=
+          GateState::Holding &&
+      !handlers_.must_hold(header))
     return false;
   client_bytes += get_cost(header);
   queued_bytes_ += get_cost(header);

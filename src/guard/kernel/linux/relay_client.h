@@ -146,6 +146,8 @@ class RelayClient {
   EventLoop::Timer copy_timer_;
   std::map<std::pair<MappedAddress, std::uint16_t>, std::size_t> client_bytes_;
   std::size_t queued_bytes_ = 0;
+  // The limit, or what still waits from under a higher one.
+  std::size_t reserve_start_bytes_ = 0;
   LossWarnings loss_warnings_;
   TimePoint next_ping_time_;
   std::string error_ = "the loader has not attached the service";
