@@ -182,6 +182,7 @@ class Replay final : public InputSource {
     pollfd client = feeder_.get_poll_entry();
     const TimePoint wait_time = get_current_time();
     Duration interval = get_scan_interval(wait_time - last_activity_time_);
+    if (is_stop_due_) interval = std::max(interval, limit_check_interval_);
     scan_interval_ = interval;
     if (options_.stall_limit)
       interval = std::min(interval, std::max(limit_check_interval_, interval / 4));
@@ -200,7 +201,7 @@ class Replay final : public InputSource {
       while (feeder_.transfer_data()) {
       }
       outcome_.emplace();
-    } else if (has_resumed_task_ || !is_service_idle(sleep_time)) {
+    } else if (has_resumed_task_ || is_stop_due_ || !is_service_idle(sleep_time)) {
       if (!outcome_) outcome_ = check_limits();
     } else {
       start_next_step();
@@ -250,6 +251,7 @@ class Replay final : public InputSource {
 
   void handle_event(const TaskEvent& event) {
     ++event_count_;
+    is_stop_due_ = false;
     notify_observers(event);
     if (outcome_) return;
     const bool is_helper = helpers_.is_helper_task(event.task_id);
@@ -274,6 +276,8 @@ class Replay final : public InputSource {
       if (outcome_) return;
       if (checkpoint_ != nullptr && event.kind == TaskEventKind::Signal)
         checkpoint_->observe_delivery(event.value);
+      is_stop_due_ = event.kind == TaskEventKind::Syscall && mode == ResumeMode::StopAtSyscall &&
+                     is_at_syscall_exit(event.task_id);
       resume_replica_task(
           event, helpers_.is_helper_task(event.task_id) ? ResumeMode::StopAtSyscall : mode);
     }
@@ -470,6 +474,8 @@ class Replay final : public InputSource {
   const ReplayOptions& options_;
   bool has_sent_end_of_input_ = false;
   bool has_resumed_task_ = true;  // In the last iteration.
+  // The task of the latest event cannot block before its next stop, so the service is not idle.
+  bool is_stop_due_ = false;
   std::optional<WriteWatcher> watcher_;
   std::optional<AssumedProgram> assumed_program_;
   std::vector<SlotWatch> heap_damage_;
