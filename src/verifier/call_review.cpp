@@ -342,11 +342,26 @@ std::optional<std::uint64_t> find_replaced_signature(Replayer& replayer, ReplayS
   return std::nullopt;
 }
 
+// No client has chosen a call that the service makes without input, such as a nightly job.
+Result<CallReview> review_timer_call(Replayer& replayer, const ReplayScript& script,
+                                     const ExecCall& call) {
+  if (!replayer.advance_clocks(true)) return CallReview();
+  const Result<ReplayOutcome> outcome = replayer.replay_script(script);
+  replayer.advance_clocks(false);
+  TOCSIN_RETURN_IF_ERROR(outcome);
+  const bool is_made = std::ranges::any_of(outcome->exec_calls, [&](const ObservedExec& other) {
+    return is_same_call(other, call, replayer.get_call_policy());
+  });
+  return CallReview{is_made ? CallEvidence::Design : CallEvidence::None};
+}
+
 }  // namespace
 
 Result<CallReview> review_call(Replayer& replayer, const ReplayScript& script, const ExecCall& call,
                                CallRisk risk, const KnownBugs& known_bugs) {
   if (is_effect_type(call.type)) return review_effect(replayer, script, to_effect(call));
+  if (concatenate_messages(script.messages).empty())
+    return review_timer_call(replayer, script, call);
   const CallPolicy& policy = replayer.get_call_policy();
   TOCSIN_ASSIGN_OR_RETURN(observation, replayer.observe_script(script, /*inspects_heap=*/false));
   const std::vector<ObservedExec> calls = observation.outcome.exec_calls;

@@ -11,7 +11,8 @@ struct CallReview {
   std::optional<Bug> bug;  // Of the session's proof, if it has one.
 };
 
-// Replays one session that may have caused the live service's `call`.
+// Replays one session that may have caused the live service's `call`. For a script without input,
+// a day passes in the replica, so that the service's own timers can explain the call.
 [[nodiscard]] Result<CallReview> review_call(Replayer& replayer, const ReplayScript& script,
                                              const ExecCall& call, CallRisk risk,
                                              const KnownBugs& known_bugs);
