@@ -24,7 +24,7 @@ The profile is flat, as [before](host-critical-path.md#roofline). A better model
 |---|---|---|
 | 1 | An observer lists its holds with batched look-ups. It had walked the map of all services twice, with a system call for each entry, at each update and each second. | From up to twice the number of filtered services to one call for each 256. The old calls took 0.27 ms among 186 hosts, and grew with the fleet. |
 | 2 | No proof is pushed over a link that has carried the alert unchecked. Offers over repair links wait for the check's duration, and are not fetched during a first check. | The agent's ms until its filter, two pairs: 7.3 to 6.5, and 9.2 to 6.6. |
-| 3 | An unchecked alert takes each link in one direction, and a receiver that does not check it asks for the proof. | Simulation of 100 hosts: 22 messages for each host if proofs are pushed, and under 10 if not. Not timed alone. |
+| 3 | An unchecked alert takes each link in one direction, and a receiver that does not check it asks for the proof. | Simulation of 100 hosts: 22 messages for each host if proofs are pushed, and 9 to 12 if not. Not timed alone. |
 | 4 | Offers over repair links wait twice as long, which is behind most peers' filters. | Eight messages for each host move out of the flood. Not timed alone. |
 | 5 | The first sample of a service's sleeps follows the filter's report. | Three files in `/proc` for each thread leave the boosted path. |
 | 6 | The first filter of a service without holds needs no list. | One walk over 16,384 buckets: 0.1 ms. |

@@ -430,6 +430,7 @@ void Node::handle_check_result(CheckId check_id, Verdict verdict, const BugId& b
   Components& node = *components_;
   node.process_event(current_time, [&] {
     node.update_sandbox_states();
+    node.receiver.handle_check_end();
     if (auto record = node.checks.finish_check(check_id, verdict, bug_id)) {
       node.publish_record(*record, false);
     }

@@ -78,8 +78,8 @@ TEST_P(Acceleration, proof_is_not_pushed_to_peers_that_are_checking_the_alert) {
   const std::uint64_t initial_count = fleet_->sum_counter(&Counters::sent_message_count);
   get_host(0).send_trigger({});
   ASSERT_TRUE(wait_until_protected({}, 200ms));
-  // Each host is the source of half of its 16 links.
-  EXPECT_LT(fleet_->sum_counter(&Counters::sent_message_count) - initial_count, 10 * kHostCount);
+  // Each host is the source of half of its 16 links. Proofs would add about 12 messages.
+  EXPECT_LT(fleet_->sum_counter(&Counters::sent_message_count) - initial_count, 15 * kHostCount);
 }
 
 TEST_P(Acceleration, inconclusive_check_of_an_unchecked_alert_is_retried_without_a_repair) {

@@ -62,6 +62,10 @@ void LogReceiver::reset_cursors() {
   schedule_run();
 }
 
+void LogReceiver::handle_check_end() {
+  if (std::exchange(has_postponed_offer_, false)) schedule_run();
+}
+
 void LogReceiver::run() {
   for (const auto& peer : context_.peers) {
     send_requests(*peer, LogKind::Verified);
@@ -132,6 +136,10 @@ void LogReceiver::fetch_offers(Peer& peer, LogKind log) {
     // A first check usually makes other copies needless.
     if (offer.request_time <= get_time() &&
         checks_.is_first_attempt_running(offer.record.alert_id)) {
+      if (log == LogKind::Verified && context_.is_service_open(service)) {
+        has_postponed_offer_ = true;
+        continue;
+      }
       offer.request_time = get_time() + kDuplicateFetchDelay;
     }
     if (!await_time(offer.request_time)) continue;

@@ -27,6 +27,7 @@ class LogReceiver : public Component {
   [[nodiscard]] Result<> handle_record_batch(Peer& peer, RecordBatch batch);
   // Reads every peer's logs again from the start.
   void reset_cursors();
+  void handle_check_end();
 
  private:
   void run() override;
@@ -38,6 +39,7 @@ class LogReceiver : public Component {
   AlertRouter& router_;
   const CheckScheduler& checks_;
   BoundedMap<std::uint64_t, std::optional<TimePoint>, 1024> request_times_;  // By record key.
+  bool has_postponed_offer_ = false;  // Until a running check ends.
 };
 
 }  // namespace tocsin::overlay
