@@ -7,6 +7,7 @@
 #include "agent/agent.h"
 #include "agent/enrolment/host_enrolment.h"
 #include "agent/policy/host_policy.h"
+#include "common/stop_reasons.h"
 #include "platform/clock.h"
 #include "roster/roster_update.h"
 
@@ -29,6 +30,12 @@ Result<> Agent::start_enrolment() {
                            [this](const std::string& name) {
                              const ProtectedService* const service = find_service(name);
                              return service != nullptr && service->get_stop_reason().empty();
+                           },
+                           [this](const std::string& name) {
+                             const ProtectedService* const service = find_service(name);
+                             return service != nullptr &&
+                                    (service->get_stop_reason().empty() ||
+                                     service->get_stop_reason() == kUnrecordedStopReason);
                            },
                            [this] { attacher_->detach_removed_services(config_); },
                            [this] { enrolment_->announce_documents(false); }});

@@ -268,6 +268,7 @@ Json describe_host(const Agent& agent,
     guard_by_name[guard.name] = guard;
   Json services = Json::array();
   for (const auto& [name, service] : agent.get_services()) {
+    if (agent.get_policy().is_uninstalled(name)) continue;
     services.push_back(describe_service(agent, *service, guard_by_name[name]));
     for (std::string& warning : list_service_warnings(agent, *service, guard_by_name[name]))
       status["warnings"].push_back(std::move(warning));
@@ -286,7 +287,10 @@ Json describe_host(const Agent& agent,
   const std::size_t serving_count =
       std::count_if(services.begin(), services.end(),
                     [](const Json& service) { return service.at("serving").get<bool>(); });
-  const std::size_t configured_count = agent.get_config().services.size();
+  const std::size_t configured_count =
+      std::ranges::count_if(agent.get_config().services, [&](const ServiceConfig& service) {
+        return !agent.get_policy().is_uninstalled(service.name);
+      });
   status["serving"] = configured_count == 0 ? node.lease_state == overlay::LeaseState::Open
                                             : serving_count == configured_count;
   status["services"] = std::move(services);

@@ -46,14 +46,18 @@ def test_status_warns_while_the_policys_unit_has_another_name(host):
     host.wait_for_status(lambda status: not status["warnings"])
 
 
-def test_adoption_ends_when_the_unit_is_uninstalled(host):
+def test_uninstalled_unit_is_absent_and_keeps_its_gate(host):
     apply_policy(host, 1, '{ service = "store", unit = "store", mode = "enforce" }')
     wait_until(lambda: has_restart_policy(host))
     host.run_shell(
-        """systemctl stop store; rm /etc/systemd/system/store.service; systemctl daemon-reload
+        """systemctl stop store; mv /etc/systemd/system/store.service /run/; systemctl daemon-reload
         systemctl restart tocsin"""
     )
     host.wait_for_status(
         lambda status: status["serving"] and not status["services"] and not status["warnings"]
     )
     assert "not-found" in host.get_status()["policy"]["absent_units"][0]["reason"]
+    host.run_shell("mv /run/store.service /etc/systemd/system/; systemctl daemon-reload")
+    assert has_restart_policy(host)
+    host.run_shell("systemctl start store")
+    wait_until(lambda: list_modes(host) == {"store": "enforce"})

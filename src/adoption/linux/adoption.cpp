@@ -96,7 +96,6 @@ Result<> check_detachable(const std::string& text, const loader_wire::Response& 
   const std::map<std::string, std::string> units = impose_saved_policy(config);
   if (units.empty()) return {};
   const Result<loader_wire::Response> current = check_unit(config.loader_socket, unit.unit());
-  if (!current && is_uninstalled_unit_error(current.error())) return {};
   const bool is_pending =
       current && has_cgroup_processes(current->cgroup_directory()) &&
       std::ranges::any_of(units, [&](const auto& entry) {

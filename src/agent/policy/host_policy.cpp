@@ -250,6 +250,8 @@ void HostPolicy::review_policy() {
   for (const auto& [name, adoption] : settings_.state.adoptions) {
     if (services_.is_running(name)) running_times_[name] = current_time;
   }
+  std::erase_if(uninstalled_reasons_,
+                [&](const auto& entry) { return !is_uninstalled(entry.first); });
   if (apply_newest_policy() || apply_missed_policy() || update_adoptions()) return;
   if (!is_saved_ || (phase_ == Phase::Waiting && current_time >= save_time_)) save_state();
   probe_next_unit();
@@ -365,15 +367,26 @@ bool HostPolicy::update_adoptions() {
   return true;
 }
 
+bool HostPolicy::is_stopped_adoption(const std::string& name) const {
+  const auto adoption = settings_.state.adoptions.find(name);
+  const Config& config = services_.get_file_config();
+  return config.follows_policy && adoption != settings_.state.adoptions.end() &&
+         !services_.has_process(name) &&
+         (!running_times_.contains(name) || !has_run_recently(name)) &&
+         !get_service_config(config, name) &&
+         find_unit_table(config, adoption->second.unit) == nullptr;
+}
+
+bool HostPolicy::is_uninstalled(const std::string& name) const {
+  return uninstalled_reasons_.contains(name) && is_stopped_adoption(name);
+}
+
 std::set<std::string> HostPolicy::list_probed_names() const {
   std::set<std::string> names;
   if (!context_.config.follows_policy) return names;
   for (const auto& [name, absence] : absences_) names.insert(name);
   for (const auto& [name, adoption] : settings_.state.adoptions) {
-    if (!services_.is_running(name) &&
-        (!running_times_.contains(name) || !has_run_recently(name)) &&
-        find_unit_table(services_.get_file_config(), adoption.unit) == nullptr)
-      names.insert(name);
+    if (is_stopped_adoption(name)) names.insert(name);
   }
   return names;
 }
@@ -403,13 +416,10 @@ void HostPolicy::finish_probe(const std::string& name, const std::string& unit,
   schedule_review();
   if (!list_probed_names().contains(name)) return;
   if (is_changing_ || services_.is_being_configured()) return unprobed_names_.push_back(name);
-  Settings settings = settings_;
   if (!absences_.contains(name)) {
-    if (result.state != UnitState::NotInstalled) return;
-    settings.state.adoptions.erase(name);
-    return change_settings(std::move(settings), [this, name, result](const Result<>& change) {
-      if (change) absences_[name] = {result.error, result.state};
-    });
+    uninstalled_reasons_.erase(name);
+    if (result.state == UnitState::NotInstalled) uninstalled_reasons_[name] = result.error;
+    return;
   }
   Absence& absence = absences_.at(name) = {result.error, result.state};
   if (result.state != UnitState::Running) return;
@@ -422,6 +432,7 @@ void HostPolicy::finish_probe(const std::string& name, const std::string& unit,
     return;
   }
   absence = {"it is being adopted"};
+  Settings settings = settings_;
   settings.state.adoptions[name] = {unit};
   change_settings(std::move(settings), [this, name, unit](const Result<>& change) {
     if (change && get_service_config(context_.config, name))
@@ -481,6 +492,9 @@ nlohmann::json HostPolicy::describe_policy() const {
   nlohmann::json absent_units = nlohmann::json::array();
   for (const auto& [name, absence] : absences_)
     absent_units.push_back({{"service", name}, {"reason", absence.reason}});
+  for (const auto& [name, reason] : uninstalled_reasons_) {
+    if (is_uninstalled(name)) absent_units.push_back({{"service", name}, {"reason", reason}});
+  }
   const bool is_in_force = settings_.policy && context_.config.follows_policy;
   return {{"version", is_in_force ? applied_.id.version : 0},
           {"newest_version", newest_.id.version},

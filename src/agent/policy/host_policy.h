@@ -14,8 +14,7 @@ namespace tocsin {
 // DATA/policy and its backup. Not thread-safe.
 //
 // The newest one comes into force when its stage's delay has passed and the services accept it.
-// Its units are adopted afterwards, one at a time, and looked for again while they do not run. An
-// adoption ends when its unit is uninstalled.
+// Its units are adopted afterwards, one at a time, and looked for again while they do not run.
 class HostPolicy {
  public:
   using CompletionHandler = std::function<void(const Result<>&)>;
@@ -26,6 +25,8 @@ class HostPolicy {
     std::function<void(CompletionHandler)> reconfigure;
     std::function<bool(const std::string& name)> has_recorded_build;
     std::function<bool(const std::string& name)> is_running;
+    // Also true before its build is recorded.
+    std::function<bool(const std::string& name)> has_process;
     // Makes the loader read the saved policy, after which an older one grants nothing.
     std::function<void()> notify_loader;
     std::function<void()> announce_documents;
@@ -65,6 +66,9 @@ class HostPolicy {
     return kind == overlay::DocumentKind::Policy ? newest_ : applied_;
   }
   [[nodiscard]] nlohmann::json describe_policy() const;
+  // Such a service does not count for the host's health. It stays adopted, so that it has its gate
+  // and its filters when it returns.
+  [[nodiscard]] bool is_uninstalled(const std::string& name) const;
   // The policy's services whose units run here, and are not adopted under those names.
   [[nodiscard]] std::vector<std::string> list_unprotected_services() const;
   [[nodiscard]] std::vector<std::string> list_warnings() const;
@@ -90,6 +94,7 @@ class HostPolicy {
   bool apply_missed_policy();
   bool apply_newest_policy();
   bool update_adoptions();
+  [[nodiscard]] bool is_stopped_adoption(const std::string& name) const;
   // The absent services, and the adopted ones that have stopped.
   [[nodiscard]] std::set<std::string> list_probed_names() const;
   void probe_next_unit();
@@ -125,7 +130,8 @@ class HostPolicy {
   TimePoint save_time_;
   std::vector<CompletionHandler> review_handlers_;
 
-  std::map<std::string, Absence> absences_;  // By service name.
+  std::map<std::string, Absence> absences_;                 // By service name.
+  std::map<std::string, std::string> uninstalled_reasons_;  // Of adopted services.
   std::vector<std::string> unprobed_names_;
   std::shared_ptr<void> probe_;
   TimePoint probe_time_;
