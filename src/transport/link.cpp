@@ -5,6 +5,7 @@
 
 #include "platform/clock.h"
 #include "platform/file_descriptor.h"
+#include "platform/inet_socket.h"
 #include "platform/peer_socket.h"
 
 namespace tocsin {
@@ -257,6 +258,7 @@ void Link::flush_output() {
     std::error_code error;
     const std::size_t byte_count =
         socket_.write_some(asio::buffer(ciphertext_queue_) + ciphertext_offset_, error);
+    is_output_acknowledged_ = false;
     ciphertext_offset_ += byte_count;
     context_->counters.sent_bytes += byte_count;
     // After any other error the socket is readable. receive_input() then reports the failure, after
@@ -278,7 +280,15 @@ std::size_t Link::get_queued_bytes() const {
   return plaintext_queue_.size() + ciphertext_queue_.size() - ciphertext_offset_;
 }
 
-bool Link::is_delivery_stalled() { return is_tcp_stalled(socket_.native_handle()); }
+// Each round of each alert asks about every link, and most have sent nothing since the last one.
+bool Link::is_delivery_stalled() {
+  if (is_output_acknowledged_) return false;
+  if (is_tcp_stalled(socket_.native_handle())) return true;
+  is_output_acknowledged_ =
+      is_authenticated() && get_queued_bytes() == 0 &&
+      count_unacknowledged_bytes(static_cast<int>(socket_.native_handle())) == 0;
+  return false;
+}
 
 void Link::update_buffered_bytes() {
   context_->total_buffered_bytes -= buffered_bytes_;

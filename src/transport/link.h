@@ -128,6 +128,7 @@ class Link : public std::enable_shared_from_this<Link> {
   bool is_handshake_charge_due_ = is_inbound();
   bool is_flush_pending_ = false;
   bool is_waiting_to_write_ = false;
+  bool is_output_acknowledged_ = false;  // Known since the latest write.
   bool is_frame_timer_running_ = false;
 };
 
