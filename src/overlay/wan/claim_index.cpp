@@ -99,7 +99,7 @@ AlertDigest ClaimIndex::get_attested_digest(CheckScheduler& checks) {
 
 bool ClaimIndex::has_claims_of(const AlertDigest& digest) {
   update_nodes();
-  return digest.claim_set == digest_.claim_set ||
+  return digest.claim_set == digest_.claim_set || digest.claim_set == verified_claim_set_ ||
          SplitClaimSet::decode_hash(digest.claim_set).all_hash ==
              compute_all_hash(digest_.claim_set, digest.root);
 }
@@ -110,11 +110,6 @@ bool ClaimIndex::has_verified_claims_of(const AlertDigest& digest) {
   const std::uint64_t hash = SplitClaimSet::decode_hash(digest.claim_set).verified_hash;
   return digest.claim_set == verified_claim_set_ || hash == empty_hash ||
          hash == compute_verified_hash(verified_claim_set_);
-}
-
-bool ClaimIndex::has_needed_claims_of(const AlertDigest& digest) {
-  return has_verified_claims_of(digest) &&
-         (digest.claim_set == verified_claim_set_ || is_checked_on_own_builds(digest));
 }
 
 bool ClaimIndex::is_checked_on_own_builds(const AlertDigest& digest) const {

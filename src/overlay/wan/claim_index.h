@@ -50,12 +50,12 @@ class ClaimIndex {
   // builds on which the relayed alerts were checked, or zero.
   [[nodiscard]] AlertDigest get_attested_digest(CheckScheduler& checks);
   // These accept both kinds of digest, and false means only that the index must be compared.
-  // True if this host lists the same claims as the digest's owner.
+  // True if this host lists or has verified exactly the claims of the digest's owner.
   [[nodiscard]] bool has_claims_of(const AlertDigest& digest);
   // True if this host has verified every claim that the owner has verified.
   [[nodiscard]] bool has_verified_claims_of(const AlertDigest& digest);
-  // True if, in addition, the owner has no relayed alert that is unchecked on this host's builds.
-  [[nodiscard]] bool has_needed_claims_of(const AlertDigest& digest);
+  // True if the owner has checked its relayed alerts on this host's builds. Its environment or data
+  // may have hidden a bug.
   [[nodiscard]] bool is_checked_on_own_builds(const AlertDigest& digest) const;
   // Ordered by claim key. Both are valid until a log changes.
   [[nodiscard]] std::span<const IndexedRecord> get_records(LogKind log);

@@ -35,9 +35,11 @@ Gaps GapFinder::find_gaps(HostIndex owner, const AlertDigest& digest, Scope scop
     if ((claim.services & services) != 0 && !skips_claim(claim.claim_key, search))
       search.proof_groups.emplace(group, claim);
   }
-  const bool has_claims = scope == Scope::Verified ? index_.has_verified_claims_of(digest)
-                                                   : index_.has_needed_claims_of(digest);
-  if (!has_claims && (!index_.has_claims_of(digest) || has_unproven_relayed_claim(search)))
+  const bool skips_relayed_claims =
+      scope == Scope::Verified ||
+      (checks_.suspects_byzantine_peers() && index_.is_checked_on_own_builds(digest));
+  if (!(skips_relayed_claims && index_.has_verified_claims_of(digest)) &&
+      (!index_.has_claims_of(digest) || has_unproven_relayed_claim(search)))
     visit_node(digest.root, 0, services, search);
   if (!search.gaps.needs_request() && !search.proof_groups.empty()) {
     search.is_proof_pass = true;
