@@ -88,7 +88,9 @@ class Agent final : private overlay::HostEnvironment {
   void offer_roster(Bytes encoding) override;
   void save_committee(ByteView encoding) override;
   Bytes load_committee() override;
-  std::vector<AlertId> list_refuted_alerts() override;  // In verdict_requests.cpp.
+  // These two are in verdict_requests.cpp.
+  std::vector<AlertId> list_refuted_alerts() override;
+  bool awaits_stored_alerts(std::string_view name) override;
   bool offer_directive(ByteView encoding) override {
     return add_directive(encoding) && directives_.get_set().has_encoding(encoding);
   }

@@ -8,6 +8,8 @@ namespace {
 
 constexpr Duration kMinPassDelay = std::chrono::milliseconds(200);
 constexpr Duration kMaxPassDelay = std::chrono::seconds(10);
+// An alert that is still inconclusive then no longer keeps the service closed.
+constexpr int kAwaitedPassCount = 3;
 
 }  // namespace
 
@@ -25,7 +27,14 @@ void AlertReverifier::start_passes() {
   stalled_check_.reset();
   is_checking_ = false;
   pass_delay_ = {};
+  pass_count_ = 0;
+  catalog_.set_rechecking(true);
   schedule_pass(Duration::zero());
+}
+
+void AlertReverifier::stop_passes() {
+  run_token_.reset();
+  catalog_.set_rechecking(false);
 }
 
 void AlertReverifier::reset_backoff() {
@@ -68,6 +77,7 @@ void AlertReverifier::check_next_alert() {
     });
   }
   is_checking_ = false;
+  if (++pass_count_ == kAwaitedPassCount) catalog_.set_rechecking(false);
   pass_delay_ = std::clamp(2 * pass_delay_, kMinPassDelay, kMaxPassDelay);
   schedule_pass(pass_delay_);
 }

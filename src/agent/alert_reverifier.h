@@ -21,7 +21,7 @@ class AlertReverifier {
   // Call it whenever the replicas have changed. It discards every refutation, and the verdict of a
   // check that is in progress.
   void start_passes();
-  void stop_passes() { run_token_.reset(); }
+  void stop_passes();
   // Continues after the shortest delay, because the catalog has a new unchecked alert.
   void reset_backoff();
   // Why a filter stays demoted although no check is possible, or an empty string.
@@ -43,6 +43,7 @@ class AlertReverifier {
   bool is_checking_ = false;
   std::optional<std::pair<AlertId, std::string>> stalled_check_;  // With its description.
   Duration pass_delay_{};
+  int pass_count_ = 0;  // Since start_passes().
   asio::steady_timer timer_;
 };
 

@@ -99,6 +99,10 @@ class FilterCatalog {
   [[nodiscard]] std::vector<AlertId> list_unchecked_alerts() const;
   [[nodiscard]] bool needs_check(const AlertId& alert_id) const;
   [[nodiscard]] bool is_demoted_alert(const AlertId& alert_id) const;
+  // Whether the stored alerts are having their first attempts on the loaded build.
+  void set_rechecking(bool is_rechecking) { is_rechecking_ = is_rechecking; }
+  // True until those have a verdict on each inherited effect bug. Nothing screens for such a bug.
+  [[nodiscard]] bool awaits_effect_recheck() const;
   // True if `alert_id` proved `bug_id` on another build, and was refuted on the loaded one.
   [[nodiscard]] bool is_retired_bug(const BugId& bug_id, const AlertId& alert_id) const;
   // True if the filter belongs to the loaded build, and a version of it is on disk.
@@ -304,6 +308,7 @@ class FilterCatalog {
   std::set<std::uint64_t> inherited_check_hashes_;
   std::set<AlertId> same_bug_alert_ids_;      // Their proof shows the bug that they showed before.
   std::map<AlertId, FilterKey> lost_alerts_;  // A stored filter names them, and the log does not.
+  bool is_rechecking_ = false;
   std::vector<BugId> resolved_bugs_;  // The guard has their demoted filters until the next update.
   bool has_deferred_update_ = false;
   asio::steady_timer update_timer_{context_.io_context};

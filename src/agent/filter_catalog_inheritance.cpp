@@ -130,6 +130,14 @@ bool FilterCatalog::is_demoted_alert(const AlertId& alert_id) const {
          inherited_filters_.at(entry->second).demoted_alert_ids.contains(alert_id);
 }
 
+bool FilterCatalog::awaits_effect_recheck() const {
+  return is_rechecking_ && std::ranges::any_of(inherited_filters_, [this](const auto& entry) {
+           const auto& [bug_id, inherited] = entry;
+           return inherited.is_demoted() && !inherited.has_proof && is_effect(bug_id) &&
+                  !is_disabled(bug_id) && !records_.contains(bug_id);
+         });
+}
+
 bool FilterCatalog::is_retired_bug(const BugId& bug_id, const AlertId& alert_id) const {
   const auto entry = inherited_filters_.find(bug_id);
   return entry != inherited_filters_.end() && !entry->second.is_demoted() &&

@@ -15,16 +15,19 @@ SavedRefutations::SavedRefutations(const HostContext& context, const std::string
       index_id_{compute_sha256("saved refutations\n" + service).bytes},
       write_timer_(std::make_shared<asio::steady_timer>(context.io_context)) {}
 
-void SavedRefutations::set_replicas(ByteView fingerprint) {
-  const BuildId group_id{compute_sha256(Bytes(index_id_.as_bytes()).append(fingerprint)).bytes};
+void SavedRefutations::set_replicas(const std::optional<Bytes>& fingerprint) {
+  BuildId group_id;
+  if (fingerprint) group_id = {compute_sha256(Bytes(index_id_.as_bytes()) + *fingerprint).bytes};
   if (std::exchange(group_id_, group_id) == group_id) return;
   submit_writes();
+  alert_ids_.clear();
+  if (!fingerprint) return;
   const std::vector<AlertId> alert_ids = list_marks(group_id_);
   alert_ids_ = {alert_ids.begin(), alert_ids.end()};
 }
 
 void SavedRefutations::add_alert(const AlertId& alert_id) {
-  if (alert_ids_.contains(alert_id)) return;
+  if (group_id_ == BuildId() || alert_ids_.contains(alert_id)) return;
   if (alert_ids_.empty()) replace_saved_groups();
   if (alert_ids_.size() >= kMaxAlertCount) {
     const auto next = alert_ids_.lower_bound(alert_id);

@@ -17,8 +17,8 @@ class SavedRefutations {
   ~SavedRefutations() { submit_writes(); }
 
   // `fingerprint` stands for everything that a verdict depends on. The refutations of other
-  // replicas are deleted at the next add_alert().
-  void set_replicas(ByteView fingerprint);
+  // replicas are deleted at the next add_alert(). Without a fingerprint, none is kept.
+  void set_replicas(const std::optional<Bytes>& fingerprint);
   void add_alert(const AlertId& alert_id);
   void remove_alert(const AlertId& alert_id);
   // Those of the present replicas.
@@ -33,7 +33,7 @@ class SavedRefutations {
   AsyncStore& store_;
   // Each alert has a NonReproductionMark for group_id_, and each such group one for index_id_.
   BuildId index_id_;
-  BuildId group_id_;
+  BuildId group_id_;  // Zero without a fingerprint.
   std::set<AlertId> alert_ids_;
   StoreTransaction pending_writes_;
   std::shared_ptr<asio::steady_timer> write_timer_;

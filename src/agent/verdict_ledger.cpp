@@ -13,6 +13,8 @@ namespace {
 // The overlay retries sooner, unless it has dropped the alert because a filter covers it.
 constexpr Duration kMaxRetryDelay = std::chrono::minutes(5);
 constexpr Duration kPackageLookupDelay = std::chrono::seconds(10);
+// A verdict can depend on more than the fingerprint, such as a library that the host lacked.
+constexpr Duration kRecheckDelay = std::chrono::minutes(5);
 
 }  // namespace
 
@@ -47,17 +49,30 @@ void VerdictLedger::set_replicas(const BuildId& build_id, OpaqueReplicaSpec spec
 }
 
 void VerdictLedger::restore_refutations() {
+  std::optional<Bytes> fingerprint = spec_.encode_fingerprint();
   // Another release may detect what this one misses.
-  refutations_.set_replicas(TOCSIN_VERSION + Bytes(build_id_.as_bytes()) +
-                            spec_.encode_fingerprint());
+  if (fingerprint) fingerprint->append(build_id_.as_bytes()).append(TOCSIN_VERSION);
+  refutations_.set_replicas(fingerprint);
+  recheck_timer_.reset();
+  if (refutations_.get_alert_ids().empty()) return;
+  recheck_timer_ = std::make_shared<asio::steady_timer>(context_.io_context, kRecheckDelay);
+  recheck_timer_->async_wait([this, timer = std::weak_ptr(recheck_timer_)](std::error_code) {
+    if (timer.expired()) return;
+    recheck_timer_.reset();
+    context_.node.handle_replica_change(get_current_time());
+  });
   const CheckResult result{.verdict = Verdict::Refuted,
                            .description = "an earlier check on equal replicas found no violation"};
-  for (const AlertId& alert_id : get_saved_refutations()) {
+  for (const AlertId& alert_id : refutations_.get_alert_ids()) {
     if (entries_.size() == kMaxEntryCount) break;
     entries_.push_back({alert_id, result, get_current_time()});
     write_state_event(entries_.back());
   }
-  if (!entries_.empty()) schedule_package_lookup();
+  schedule_package_lookup();
+}
+
+std::set<AlertId> VerdictLedger::list_trusted_refutations() const {
+  return recheck_timer_ ? refutations_.get_alert_ids() : std::set<AlertId>();
 }
 
 void VerdictLedger::record_verdict(const AlertId& alert_id, const CheckResult& result,

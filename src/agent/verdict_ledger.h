@@ -31,17 +31,16 @@ class VerdictLedger {
   VerdictLedger(const HostContext& context, std::string service)
       : context_(context), service_(std::move(service)) {}
 
-  // Call it whenever the replicas have changed. Every alert is then checked again, unless equal
-  // replicas have refuted it.
+  // Call it whenever the replicas have changed. Every alert is then checked again, but only later
+  // if equal replicas have refuted it.
   void set_replicas(const BuildId& build_id, OpaqueReplicaSpec spec);
   // Until set_replicas, no package can be looked up.
   void release_files() { spec_ = {}; }
   // Only a check for the overlay accepts any violation, so only its refutation is saved.
   void record_verdict(const AlertId& alert_id, const CheckResult& result,
                       bool is_peer_alert = false);
-  [[nodiscard]] const std::set<AlertId>& get_saved_refutations() const {
-    return refutations_.get_alert_ids();
-  }
+  // The alerts that need no check for now. It is empty from 5 minutes after set_replicas.
+  [[nodiscard]] std::set<AlertId> list_trusted_refutations() const;
 
   // Declares that the build has none of the bugs of these alerts, or withdraws every declaration.
   // `handler` reports whether that is durable.
@@ -72,7 +71,8 @@ class VerdictLedger {
   OpaqueReplicaSpec spec_;
   std::deque<Entry> entries_;
   std::set<AlertId> declared_alert_ids_;
-  std::shared_ptr<asio::steady_timer> lookup_timer_;  // Null until the build has a verdict.
+  std::shared_ptr<asio::steady_timer> lookup_timer_;   // Null until the build has a verdict.
+  std::shared_ptr<asio::steady_timer> recheck_timer_;  // Null unless refutations are trusted.
   mutable std::string package_location_;
   mutable std::shared_future<std::string> package_version_;
 };

@@ -78,10 +78,16 @@ Result<> handle_service_declare_request(Agent& agent, const Json& request,
   return {};
 }
 
+bool Agent::awaits_stored_alerts(std::string_view name) {
+  ProtectedService* service = find_service(name);
+  return service != nullptr && service->get_catalog().awaits_effect_recheck();
+}
+
 std::vector<AlertId> Agent::list_refuted_alerts() {
   std::vector<AlertId> alert_ids;
   for (const auto& [name, service] : services_)
-    std::ranges::copy(service->get_ledger().get_saved_refutations(), std::back_inserter(alert_ids));
+    std::ranges::copy(service->get_ledger().list_trusted_refutations(),
+                      std::back_inserter(alert_ids));
   return alert_ids;
 }
 

@@ -68,9 +68,13 @@ class HostEnvironment {
                            CheckAttempt attempt) = 0;
   // True while no replica of the service can start, so that every check is inconclusive.
   [[nodiscard]] virtual bool has_sandbox_failure(std::string_view /*service*/) { return false; }
+  // True while the host checks its own alerts on a new build that nothing protects from them. A
+  // closed service then stays closed. It must end within a bounded time.
+  [[nodiscard]] virtual bool awaits_stored_alerts(std::string_view /*service*/) { return false; }
   // Evaluates the filters derived on the running build, including those that the operator disabled.
   [[nodiscard]] virtual Coverage get_coverage(const Alert& alert) = 0;
-  // The peers' alerts that replicas like the present ones have refuted, also before a restart.
+  // The peers' alerts that need no check, because equal replicas have refuted them before a
+  // restart.
   [[nodiscard]] virtual std::vector<AlertId> list_refuted_alerts() { return {}; }
   // Returns the encoding of a verified alert, saved or not, or std::nullopt if it is unreadable.
   [[nodiscard]] virtual std::optional<Bytes> load_alert(const AlertId& alert_id) = 0;

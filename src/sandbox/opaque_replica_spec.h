@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <nlohmann/json_fwd.hpp>
+#include <optional>
 
 #include "common/result.h"
 #include "sandbox/replica_settings.h"
@@ -23,8 +24,9 @@ class OpaqueReplicaSpec {
   // True if both start the same replicas, so that a verdict of one holds for the other.
   [[nodiscard]] bool is_equivalent(const OpaqueReplicaSpec& other) const;
   // The same after a restart of the service or the host, unless the replicas differ in more than
-  // their build and the sizes of data files. It can be large.
-  [[nodiscard]] Bytes encode_fingerprint() const;
+  // their build and the sizes of data files. It can be large. Absent if replicas share more of the
+  // host's files than can be examined in a few milliseconds.
+  [[nodiscard]] std::optional<Bytes> encode_fingerprint() const;
   // True if the build is that of `earlier` with further libraries.
   [[nodiscard]] bool extends_build(const OpaqueReplicaSpec& earlier) const;
   // Writes a few bytes only, so it does not block on an idle channel.

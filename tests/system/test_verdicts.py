@@ -248,6 +248,7 @@ def test_only_an_operator_declares_a_build_patched(create_cluster, tmp_path):
     assert declare_patched(patched).returncode == 0
     restart_agent(patched)
     wait_for_service(patched, lambda status: status["alert_state"] == "patched")
+    wait_for_service(patched, lambda status: status["can_verify"])
     assert_states("protected", "patched", "not_reproduced", "no_filter")
 
     assert declare_patched(patched, "--undo").returncode == 0

@@ -24,6 +24,14 @@ constexpr Duration kRedundancyRetention = 10s;
 // A lease that stays low for longer has a cause on the WAN.
 constexpr std::size_t kLocalRepairTickCount = 2;
 
+// The last heartbeat of a poll that subscribes. Release 0.6.0 discards it as invalid.
+constexpr Heartbeat kSubscriptionMark{};
+constexpr Duration kMinSubscriptionLateness = kTick / 2;
+constexpr Duration kSubscriptionDuration = 2s;
+constexpr Duration kMinPushInterval = kTick / 2;
+// By then the tick's poll has been answered.
+constexpr Duration kPushDelay = 5ms;
+
 }  // namespace
 
 void HeartbeatExchange::run_tick() {
@@ -56,10 +64,11 @@ void HeartbeatExchange::run_tick() {
   // A handover ends by the current committee's evidence, even if the previous one's is ample.
   const bool is_own_heartbeat_due =
       ++ticks_since_poll_ >= kMaxWitnessPollTickCount && state_.table.find_own_entry() != nullptr;
-  if (current_remainder < kAmpleRemainder || state_.is_late() || sends_bundles() ||
+  if (current_remainder < kAmpleRemainder || state_.expects_delay() || sends_bundles() ||
       has_unpushed_heartbeats_ || is_own_heartbeat_due)
     poll_parent();
   if (is_redundant_) broadcast_heartbeats();
+  if (!subscription_end_times_.empty()) schedule_run(state_.is_late() ? kBatchDelay : kPushDelay);
   state_.send_datagram(select_poll_targets(remainder), HeartbeatPoll{state_.epoch});
 }
 
@@ -67,12 +76,42 @@ void HeartbeatExchange::receive_heartbeats(std::span<const Heartbeat> heartbeats
   if (heartbeats.empty()) return;
   state_.table.add_heartbeats(heartbeats, WitnessTable::Source::NewToCell);
   has_unpushed_heartbeats_ = true;
+  if (state_.is_late()) schedule_run(kBatchDelay);
   if (is_redundant_ && context_.current_time >= broadcast_time_ + kMinBroadcastInterval)
     broadcast_heartbeats();
 }
 
 void HeartbeatExchange::handle_poll(HostIndex host, const HeartbeatPoll& poll) {
-  receive_heartbeats(poll.heartbeats);
+  std::span<const Heartbeat> heartbeats = poll.heartbeats;
+  if (!heartbeats.empty() && heartbeats.back().element == kSubscriptionMark.element) {
+    heartbeats = heartbeats.first(heartbeats.size() - 1);
+    if (state_.is_relay(context_.self))
+      subscription_end_times_[host] = get_time() + kSubscriptionDuration;
+  }
+  receive_heartbeats(heartbeats);
+  send_list({&host, 1});
+}
+
+void HeartbeatExchange::run() {
+  if (has_unpushed_heartbeats_ && state_.is_late() && parent_index_ < state_.relays.size() &&
+      get_time() >= extra_poll_time_ + kTick) {
+    extra_poll_time_ = get_time();
+    // The next tick may follow at once, so only the polls of ticks test the parent.
+    const bool was_parent_awaited = is_parent_awaited_;
+    poll_parent();
+    is_parent_awaited_ = was_parent_awaited;
+  }
+  std::erase_if(subscription_end_times_,
+                [&](const auto& entry) { return entry.second <= get_time(); });
+  if (subscription_end_times_.empty() || get_time() < push_time_ + kMinPushInterval) return;
+  push_time_ = get_time();
+  std::vector<HostIndex> hosts;
+  hosts.reserve(subscription_end_times_.size());
+  for (const auto& [host, end_time] : subscription_end_times_) hosts.push_back(host);
+  send_list(hosts);
+}
+
+void HeartbeatExchange::send_list(std::span<const HostIndex> hosts) {
   const auto entries = state_.table.get_entries();
   // One datagram per committee holds far more than a quorum, and the omitted witnesses vary.
   std::size_t datagram_count = entries.size() > kMaxWitnessCount ? 2 : 1;
@@ -84,11 +123,11 @@ void HeartbeatExchange::handle_poll(HostIndex host, const HeartbeatPoll& poll) {
     if (!state_.table.is_fresh(entry)) continue;
     if (list.heartbeats.size() == kMaxHeartbeatCount) {
       if (--datagram_count == 0) break;
-      state_.send_datagram(host, std::exchange(list, {state_.epoch}));
+      state_.send_datagram(hosts, std::exchange(list, {state_.epoch}));
     }
     list.heartbeats.push_back(entry.get_heartbeat());
   }
-  state_.send_datagram(host, std::move(list));
+  state_.send_datagram(hosts, std::move(list));
 }
 
 void HeartbeatExchange::handle_list(HostIndex host, const HeartbeatList& list) {
@@ -172,6 +211,8 @@ void HeartbeatExchange::poll_parent() {
       poll.heartbeats.push_back(entry.get_heartbeat());
     }
   }
+  if (state_.lateness > kMinSubscriptionLateness && poll.heartbeats.size() < kMaxHeartbeatCount)
+    poll.heartbeats.push_back(kSubscriptionMark);
   is_parent_awaited_ = true;
   state_.send_datagram(parent, std::move(poll));
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "overlay/lease/shared_state.h"
 
 namespace tocsin::overlay::lease {
@@ -10,11 +12,16 @@ namespace tocsin::overlay::lease {
 // first relay that answers. A poll carries new heartbeats up, and its answer carries all of them
 // down. A hostile parent that passes for useful makes the lease run low, as loss and delay do, and
 // then the host passes heartbeats to every relay at once and polls random hosts too.
-class HeartbeatExchange {
+//
+// A host on a busy CPU runs seldom, so each hop of the tree must cost it one run and not two. It
+// polls as soon as it has read new heartbeats, and subscribes to its parent's list, so that a
+// recent one waits in its socket.
+class HeartbeatExchange : public Role {
  public:
-  explicit HeartbeatExchange(SharedState& state) : state_(state), context_(state.context) {}
+  using Role::Role;
 
   void run_tick();
+  void update_hosts(const HostMapping& mapping) { mapping.update_keys(subscription_end_times_); }
   // For heartbeats that may be new to the cell.
   void receive_heartbeats(std::span<const Heartbeat> heartbeats);
   void handle_poll(HostIndex host, const HeartbeatPoll& poll);
@@ -29,12 +36,15 @@ class HeartbeatExchange {
   [[nodiscard]] bool sends_bundles() const;
   [[nodiscard]] bool is_inner_node() const;
   [[nodiscard]] std::vector<HostIndex> select_poll_targets(Duration remainder);
+  void run() override;
+  void send_list(std::span<const HostIndex> hosts);
   void replace_parent();
   void poll_parent();
   void broadcast_heartbeats();
 
-  SharedState& state_;
-  Context& context_;
+  std::map<HostIndex, TimePoint> subscription_end_times_;
+  TimePoint push_time_ = kDistantPast;
+  TimePoint extra_poll_time_ = kDistantPast;
   std::size_t parent_index_ = SIZE_MAX;  // In SharedState::relays.
   bool is_parent_awaited_ = false;
   bool has_unpushed_heartbeats_ = false;  // Of other witnesses.

@@ -16,6 +16,7 @@ constexpr Duration kFleetPollDelay = 5s;
 
 // Periodic rounds have found a restarted witness by then.
 constexpr Duration kMaxDiscoveryDelay = 1min;
+constexpr Duration kBusyDuration = 1min;
 
 // Each extension is a message to the guard, so small ones wait until they are needed.
 constexpr Duration kMinExtension = 100ms;
@@ -59,6 +60,7 @@ void Lease::handle_membership_change() {
   const HostMapping mapping{*previous, *membership_};
   relay_.update_hosts(mapping);
   witness_.update_hosts(mapping);
+  exchange_.update_hosts(mapping);
   if (previous->get_version() != membership_->get_version() ||
       previous->get_layout().get_committee_key() != state_.get_layout().get_committee_key()) {
     return restart_committees();
@@ -180,7 +182,7 @@ void Lease::fill_status(NodeStatus& status, TimePoint current_time) const {
 void Lease::run() {
   detect_lapse();
   if (get_time() >= tick_time_) run_tick();
-  const std::array<Component*, 4> roles{&client_, &relay_, &witness_, &fleet_poll_};
+  const std::array<Component*, 5> roles{&exchange_, &client_, &relay_, &witness_, &fleet_poll_};
   do {
     for (auto& queue = state_.local_datagrams; !queue.empty(); queue.pop_front()) {
       dispatch_datagram(context_.self, queue.front());
@@ -204,6 +206,8 @@ void Lease::run_tick() {
   }
   state_.lateness =
       std::clamp<Duration>(get_time() - tick_time_, state_.lateness * 7 / 8, 2 * kTick);
+  if (std::exchange(check_count_, context_.counters.check_count) != context_.counters.check_count)
+    state_.busy_end_time = get_time() + kBusyDuration;
   tick_time_ = state_.get_next_tick_time();
   evaluation_time_ = get_time();
   is_list_awaited_ = true;
@@ -220,6 +224,9 @@ void Lease::run_tick() {
 
 void Lease::dispatch_datagram(HostIndex sender, Datagram& datagram) {
   // A relay may get hundreds of heartbeats per tick, which can wait while the lease is long.
+  // A late host may not run again for long.
+  if (context_.is_lease_open && state_.is_late())
+    evaluation_time_ = std::min(evaluation_time_, get_time() + kBatchDelay);
   if (context_.is_lease_open && (deadline_ < get_time() + kUrgentRemainder ||
                                  (std::holds_alternative<HeartbeatList>(datagram) &&
                                   std::exchange(is_list_awaited_, false)))) {
@@ -365,7 +372,9 @@ bool Lease::is_caught_up(const LocalService* service) {
     return false;
   }
   // The deadline ends transfers. An alert that has arrived by then still gets its verdict.
-  return service == nullptr || !can_check || !catch_up_.has_awaited_alert(*service, deadline);
+  return service == nullptr || !can_check ||
+         !(catch_up_.has_awaited_alert(*service, deadline) ||
+           context_.host.awaits_stored_alerts(service->build.service));
 }
 
 void Lease::publish_closed_services() {
@@ -400,7 +409,7 @@ CatchUpState Lease::count_attestations(const WitnessTable::CommitteeView& commit
 
 void Lease::update_deadline() {
   const TimePoint deadline = state_.table.compute_deadline();
-  const bool is_early = deadline_ > get_time() + kLeaseDuration / 2 && !state_.is_late();
+  const bool is_early = deadline_ > get_time() + kLeaseDuration / 2 && !state_.expects_delay();
   if (deadline < deadline_ ||
       deadline >= deadline_ + (is_early ? kMinEarlyExtension : kMinExtension)) {
     set_deadline(std::max(deadline, get_time()));

@@ -79,6 +79,7 @@ class Lease : public Component {
   TimePoint tick_time_;
   Duration max_tick_delay_{};
   TimePoint max_tick_delay_time_ = kDistantPast;
+  std::uint64_t check_count_ = 0;  // At the previous tick.
   TimePoint evaluation_time_ = kNever;
   bool is_list_awaited_ = false;     // No HeartbeatList has arrived in this tick.
   TimePoint contact_time_ = kNever;  // While closed: since when a quorum has statements.

@@ -25,4 +25,8 @@ inline constexpr Duration kMaxClockSlip = 2s;
 // With less of its lease remaining, a host needs statements, which take a round trip.
 inline constexpr Duration kUrgentRemainder = 1100ms;
 
+// Work that is due after this delay follows the datagrams that are waiting, in the same run of the
+// agent.
+inline constexpr Duration kBatchDelay = 1us;
+
 }  // namespace tocsin::overlay::lease

@@ -25,6 +25,7 @@ struct SharedState {
   std::vector<HostIndex> relays;  // Of this host's cell, in rank order. Never empty.
   // The longest recent delay of a timer. A late host must act while more of its lease remains.
   Duration lateness{};
+  TimePoint busy_end_time = kDistantPast;  // Follows the latest check of an alert.
   TimePoint open_time = kDistantPast;
   bool is_urgent = true;                    // This host needs statements now.
   TimePoint low_lease_time = kDistantPast;  // When the open lease last stayed low.
@@ -39,6 +40,10 @@ struct SharedState {
 
   // On a busy CPU, redundant datagrams would delay the useful ones.
   [[nodiscard]] bool is_late() const { return lateness > kTick / 10; }
+  // Checks and restarts can stall the agent without warning, so it keeps its whole lease.
+  [[nodiscard]] bool expects_delay() const {
+    return is_late() || context.current_time < busy_end_time;
+  }
   [[nodiscard]] bool has_just_opened() const {
     return context.current_time < open_time + 2 * kLeaseDuration;
   }

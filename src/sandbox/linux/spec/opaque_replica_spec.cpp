@@ -27,6 +27,31 @@ std::pair<Bytes, std::vector<FileMetadata>> describe_replicas(ReplicaSpec spec) 
   return {std::move(encoding), std::move(files)};
 }
 
+// Replicas read runtime directories from the host, so a package's update changes them.
+bool append_runtime_files(const ReplicaSpec& spec, std::vector<FileMetadata>& files) {
+  constexpr std::size_t kMaxRuntimeFileCount = 4096;
+  // Every spec has these. They have over 10,000 entries, and none of the service's code.
+  constexpr std::array<std::string_view, 3> kLibcDataNames = {"locale", "gconv", "zoneinfo"};
+  const std::size_t max_size = files.size() + kMaxRuntimeFileCount;
+  for (const Path directory : spec.runtime_directories) {
+    if (std::ranges::count(kLibcDataNames, directory.filename().native()) != 0) continue;
+    if (spec.has_own_root) return false;
+    files.push_back(read_file_metadata(directory));
+    std::error_code error;
+    for (std::filesystem::recursive_directory_iterator entry(directory, error), end;
+         !error && entry != end; entry.increment(error)) {
+      if (spec.hidden_paths.contains(entry->path())) {
+        entry.disable_recursion_pending();
+      } else {
+        files.push_back(read_file_metadata(entry->path()));
+      }
+      if (files.size() > max_size) return false;
+    }
+    if (error) return false;
+  }
+  return true;
+}
+
 // The service's user may have access to a path that the caller cannot examine.
 bool may_be_library(const Path& path) {
   if (!path.is_absolute() || is_kernel_path(path) || is_libc_plugin(path)) return false;
@@ -71,10 +96,11 @@ bool OpaqueReplicaSpec::is_equivalent(const OpaqueReplicaSpec& other) const {
   return describe_replicas(*this) == describe_replicas(other);
 }
 
-Bytes OpaqueReplicaSpec::encode_fingerprint() const {
+std::optional<Bytes> OpaqueReplicaSpec::encode_fingerprint() const {
   ReplicaSpec spec = *this;
   for (auto& [path, file] : spec.data_files) file.size_bytes = 0;
   auto [encoding, files] = describe_replicas(std::move(spec));
+  if (!append_runtime_files(*spec_, files)) return std::nullopt;
   for (const FileMetadata& file : files) {
     append_big_endian(encoding, file.size_bytes);
     append_big_endian(encoding, static_cast<std::uint64_t>(file.change_time_ns));

@@ -119,7 +119,7 @@ bool OpaqueReplicaSpec::is_equivalent(const OpaqueReplicaSpec& other) const {
   return settings == other.settings && get_members(*spec_) == get_members(*other.spec_);
 }
 
-Bytes OpaqueReplicaSpec::encode_fingerprint() const {
+std::optional<Bytes> OpaqueReplicaSpec::encode_fingerprint() const {
   Bytes encoding = encode_replica_settings(settings).SerializeAsString();
   for (const std::string& argument : spec_->arguments) append_framed_message(encoding, argument);
   for (const std::string& variable : spec_->environment) append_framed_message(encoding, variable);
