@@ -403,5 +403,33 @@ TEST_F(ScreeningTest, skips_no_input_whose_round_has_run_a_new_program) {
   EXPECT_FALSE(injection.service.has_input());
 }
 
+TEST_F(GuardFixture, screens_the_datagram_that_a_replica_has_named_without_halving_its_batch) {
+  settings_.protocol = Protocol::Udp;
+  settings_.framing = Framing::Datagram;
+  replica_model_ = [](const ReplicaRun& run) {
+    screening_wire::Result result = run_marker_replica(run);
+    if (result.outcome() == screening_wire::HIT)
+      result.set_later_operation_count(run.messages.end() -
+                                       std::ranges::find(run.messages, "TRIGGER") - 1);
+    return result;
+  };
+  start_guard();
+  add_exact_filter({"alert"});
+  guard_->set_screening_policy(settings_.name, kCovered);
+  close_gate();
+  TestSocket client = connect_client();
+  for (int index = 0; index < 64; ++index) {
+    client.send_bytes(index == 43 ? "TRIGGER" : "benign");
+    get_status();
+  }
+  get_status();
+  open_gate();
+  for (int index = 0; index < 63; ++index) ASSERT_EQ(echo_datagram(), "benign");
+  const GuardCounters counters = get_status().counters;
+  EXPECT_EQ(counters.blocked_count, 1);
+  // The batch, the datagrams before the variant, the variant, and those after it.
+  EXPECT_EQ(counters.screening_count, 4);
+}
+
 }  // namespace
 }  // namespace tocsin

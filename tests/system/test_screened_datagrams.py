@@ -57,6 +57,21 @@ def test_flow_loses_only_its_variant(host):
     assert_blocked_count(host, 1)
 
 
+@pytest.mark.needs_free_cores
+def test_fast_flow_loses_only_its_variant(host):
+    """More datagrams follow the variant than the flow can hold."""
+    rate, datagram_count = 2000, 26000
+    with socket.socket(type=socket.SOCK_DGRAM) as sender:
+        start_time = time.monotonic()
+        for index in range(datagram_count):
+            datagram = VARIANT if index == 8000 else b"<14>depot: scanned parcel %d" % index
+            sender.sendto(datagram, ("127.0.0.1", host.port))
+            time.sleep(max(0, start_time + index / rate - time.monotonic()))
+    assert get_guard_status(host)["dropped_datagram_count"] == 0
+    wait_until(lambda: get_guard_status(host)["frame_count"] == datagram_count - 1)
+    assert_blocked_count(host, 1)
+
+
 def test_fast_flow_passes_without_loss(host):
     rate, datagram_count = 3000, 60000
     with socket.socket(type=socket.SOCK_DGRAM) as sender:
