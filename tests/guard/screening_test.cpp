@@ -403,6 +403,23 @@ TEST_F(ScreeningTest, skips_no_input_whose_round_has_run_a_new_program) {
   EXPECT_FALSE(injection.service.has_input());
 }
 
+TEST_F(ScreeningTest, repeats_a_login_that_the_shared_replica_has_not_answered) {
+  is_screening_automatic_ = false;
+  add_filter();
+  TestConnection login = open_connection();
+  login.client.send_bytes("LOGIN\n");
+  screening_wire::Result refusal;
+  refusal.set_is_refused(true);
+  take_shared_run().send_result(refusal);
+  ASSERT_EQ(login.service.receive_bytes(6), "LOGIN\n");
+  const Bytes reply = "TOKEN q7Zk2mXw9RtB4vLc\n";
+  login.service.send_bytes(reply);
+  ASSERT_EQ(login.client.receive_bytes(reply.size()), reply);
+  TestConnection connection = open_connection();
+  connection.client.send_bytes("USE q7Zk2mXw9RtB4vLc\n");
+  EXPECT_EQ(take_shared_run().other_input, "LOGIN\n");
+}
+
 TEST_F(GuardFixture, screens_the_datagram_that_a_replica_has_named_without_halving_its_batch) {
   settings_.protocol = Protocol::Udp;
   settings_.framing = Framing::Datagram;

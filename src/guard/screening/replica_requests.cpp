@@ -169,6 +169,14 @@ bool ScreeningPipeline::has_exact_history(const ScreeningJob& job) const {
   return job.scope.has_history && (job.session->has_whole_stream() || uses_archive(job));
 }
 
+void ScreeningPipeline::forget_issued_tokens(const ScreeningJob& job) {
+  job.session->replica_number = 0;
+  for (const std::uint64_t session_id : job.source_ids) {
+    if (const LoggedSession* source = context_.log.find_session(session_id))
+      source->replica_number = 0;
+  }
+}
+
 void ScreeningPipeline::add_history(ScreeningJob& job, screening_wire::Request& request) {
   const ObservedSession history =
       job.describe_session(context_.log, /*includes_input=*/false, uses_archive(job));

@@ -212,9 +212,11 @@ ScreeningJob* ScreeningPipeline::find_job(std::uint64_t job_id) {
 
 void ScreeningPipeline::enter_stage(ScreeningJob& job, ScreeningStage stage, IsolationScope scope) {
   // Each open connection of a variant that awaits its proof would slow the shared replica's rounds.
-  if (job.evidence.has_hit && jobs_.size() > kMaxFollowedHitCount && job.has_short_history() &&
-      sessions_.at(job.session->session_id).followed_frame_count)
-    close_shared_connection(job.session->session_id);
+  const bool is_closed = job.evidence.has_hit && jobs_.size() > kMaxFollowedHitCount &&
+                         job.has_short_history() &&
+                         sessions_.at(job.session->session_id).followed_frame_count;
+  if (is_closed) close_shared_connection(job.session->session_id);
+  if (is_closed || stage == ScreeningStage::Isolated) forget_issued_tokens(job);
   job.stage = stage;
   job.scope = scope;
   job.is_running = false;

@@ -148,6 +148,8 @@ class ScreeningPipeline {
   void build_request(ScreeningJob& job, screening_wire::Request& request);
   [[nodiscard]] bool uses_archive(const ScreeningJob& job) const;
   [[nodiscard]] bool has_exact_history(const ScreeningJob& job) const;
+  // The shared replica may not have answered the job's session, or the logins that it needs.
+  void forget_issued_tokens(const ScreeningJob& job);
   void add_history(ScreeningJob& job, screening_wire::Request& request);
   void handle_results(const ScreenerPool& pool, const screening_wire::ResultBatch& batch);
   void handle_shard_results(Shard& shard, const screening_wire::ResultBatch& batch);
