@@ -81,9 +81,9 @@ class ConnectionWindow {
       const auto socket =
           query_flow_socket(diagnostics_socket, handshake.flow, handshake.interface_index);
       // Unanswered handshakes fill the SYN queue, and a SYN cookie then leaves no socket.
-      const bool is_pending =
-          !socket || socket->kind == SocketStatus::Kind::Handshake ||
-          (socket->kind == SocketStatus::Kind::Listener && 2 * timeout_count_ >= socket->capacity);
+      const bool is_pending = !socket || socket->kind == SocketStatus::Kind::Handshake ||
+                              (socket->kind == SocketStatus::Kind::Listener &&
+                               kSpareDivisor * timeout_count_ > socket->capacity);
       completion_count_ += is_pending ? 0 : 1;
       return !is_pending;
     });
@@ -92,13 +92,18 @@ class ConnectionWindow {
   // With more handshakes than its backlog, a listener would answer with SYN cookies.
   [[nodiscard]] bool has_capacity(const SocketStatus& listener, Share share) const {
     const std::size_t used_count = listener.used_capacity + handshakes_.size();
-    return used_count == 0 || static_cast<std::size_t>(share) * used_count + 1 < listener.capacity;
+    return used_count == 0 ||
+           (static_cast<std::size_t>(share) * used_count + 1 < listener.capacity &&
+            handshakes_.size() < listener.capacity - listener.capacity / kSpareDivisor);
   }
   [[nodiscard]] bool is_empty() const { return handshakes_.empty(); }
   // True for a flood with forged addresses, which a release would take minutes to work off.
   [[nodiscard]] bool is_mostly_unanswered() const { return timeout_count_ > completion_count_; }
 
  private:
+  // That part of the SYN queue is left to the handshakes that began earlier, or have timed out.
+  static constexpr std::size_t kSpareDivisor = 4;
+
   struct Handshake {
     FlowKey flow;
     std::uint32_t interface_index;

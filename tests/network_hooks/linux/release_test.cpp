@@ -54,9 +54,9 @@ class KernelRelease : public KernelFixture {
     settings_.listen.address = DelayedLink::kRemoteAddress;
   }
 
-  // The gate is closed. The service has a backlog of 4.
-  std::vector<TestSocket> connect_held_clients(std::size_t client_count) {
-    EXPECT_EQ(listen(service_socket_.get(), 4), 0);
+  // The gate is closed.
+  std::vector<TestSocket> connect_held_clients(std::size_t client_count, int backlog = 4) {
+    EXPECT_EQ(listen(service_socket_.get(), backlog), 0);
     close_gate();
     std::vector<TestSocket> clients;
     while (clients.size() < client_count) clients.push_back(connect_client());
@@ -103,6 +103,23 @@ TEST_F(KernelRelease, paces_connections_by_the_backlog_and_the_handshakes_in_pro
 }
 
 // The service pauses for longer than the kernel keeps an order by itself.
+TEST_F(KernelRelease, leaves_room_for_the_handshakes_from_before_the_closure) {
+  use_delayed_link();
+  run_shell(
+      "nft 'add table ip link; add chain ip link output { type filter hook output priority 0; };"
+      "add rule ip link output ip daddr 127.0.0.9 drop'");
+  const SocketAddress listener(asio::ip::address_v4::loopback(), kPort);
+  const SocketAddress source(asio::ip::make_address("127.0.0.9"), 0);
+  for (int count = 0; count < 5; ++count) {
+    const FileDescriptor client = open_socket(Protocol::Tcp, listener);
+    ASSERT_EQ(bind(client.get(), source.data(), source.size()), 0);
+    std::ignore = connect(client.get(), listener.data(), listener.size());
+  }
+  const std::vector<TestSocket> clients = connect_held_clients(60, /*backlog=*/32);
+  open_gate();
+  expect_paced_connections(clients.size());
+}
+
 TEST_F(KernelRelease, keeps_new_connections_behind_a_long_release) {
   use_delayed_link();
   std::vector<TestSocket> clients = connect_held_clients(8);
