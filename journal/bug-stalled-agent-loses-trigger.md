@@ -10,4 +10,6 @@
 - **Tests:** `KernelCapture.keeps_the_input_before_each_crash_until_a_late_query`, `keeps_the_input_before_a_crash_while_the_guard_stalls`, `test_monitor_finds_a_trigger_that_leaves_the_log_while_the_agent_stalls`,
   `test_trigger_that_leaves_the_capture_while_the_agent_stalls_gives_an_alert`.
 - **Cost:** Up to three copies of the rings in the guard until the agent asks.
+- **A second cause** showed in 2 of 51 runs of the last test: the effect monitor did not ask again after the pause. Its budget charged 20 times the wall time of a search, so by reading a pause within one delayed the next by over a minute. A search now counts for at most 0.1 s.
+  That test no longer causes an effect just before the pause, because a query that the guard answers after the trigger also counts as that trigger's.
 - **Left:** Windows; an exploit whose programs or directory the service has used before; more than three events in one stall.

@@ -18,6 +18,9 @@ constexpr std::size_t kMaxRelatedSessionCount = 4;
 constexpr std::size_t kMaxLaterSessionCount = 3;
 constexpr std::size_t kMaxSubjectBytes = 256;
 constexpr int kSearchCostFactor = 20;
+// kMaxSearchedBytes bounds the work. Any further time is a stall, which must not delay the next
+// one.
+constexpr Duration kMaxSearchDuration = 100ms;
 constexpr int kAnalysisCostFactor = 5;
 // A budget admits this much without a delay, so that an exploit rarely waits.
 constexpr Duration kSearchBurst = 1s;
@@ -155,8 +158,8 @@ void EffectMonitor::search_sessions(const std::vector<Effect>& effects,
     if (queued_analyses_.size() == kMaxQueuedAnalysisCount) queued_analyses_.pop_front();
     queued_analyses_.push_back(std::move(candidates));
   }
-  search_time_ =
-      std::max(search_time_, start_time) + kSearchCostFactor * (get_current_time() - start_time);
+  search_time_ = std::max(search_time_, start_time) +
+                 kSearchCostFactor * std::min(get_current_time() - start_time, kMaxSearchDuration);
   is_searching_ = false;
   start_analysis();
   start_search();

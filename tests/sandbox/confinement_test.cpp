@@ -1,6 +1,7 @@
 #include <fcntl.h>
 #include <linux/fs.h>
 #include <linux/seccomp.h>
+#include <poll.h>
 #include <sched.h>
 #include <sys/file.h>
 #include <sys/ioctl.h>
@@ -150,6 +151,20 @@ TEST_F(ConfinementTest, replica_does_not_outlive_its_limits) {
     require_value(pool.get_pool().replenish());
     for (const int task_id : task_ids) EXPECT_FALSE(is_unreaped_task(task_id));
   }
+}
+
+// A stall of the machine looks the same: one late sample, with all that time as the replica's.
+TEST_F(ConfinementTest, stall_of_the_worker_is_charged_to_the_replica_only_in_part) {
+  FixturePool pool("single", {.limits = {.replay_timeout = 1min, .replay_cpu_limit = 200ms}});
+  Replica replica = require_value(pool.get_pool().acquire());
+  const auto previous_handler = signal(SIGALRM, [](int /*number*/) { poll(nullptr, 0, 1000); });
+  const itimerval timer{.it_value = {.tv_usec = 50'000}};
+  setitimer(ITIMER_REAL, &timer, nullptr);
+  const ReplayOutcome outcome = require_value(replica.replay({"spin"}));
+  alarm(0);
+  std::ignore = signal(SIGALRM, previous_handler);
+  EXPECT_EQ(outcome.end, ReplayEnd::LimitExceeded);
+  EXPECT_LT(outcome.cpu_time, 400ms);
 }
 
 TEST_F(ConfinementTest, memory_limit_applies_after_the_main_thread_has_exited) {

@@ -176,14 +176,17 @@ def test_trigger_that_leaves_the_capture_while_the_agent_stalls_gives_an_alert(
     fleet, tmp_path, trigger
 ):
     host = start_script(fleet, tmp_path / "service", mode="observe", shadow_share=0.0)
-    assert run_session(host.port, b"STORE note") == [b"OK"]
+
+    def send_slow_traffic(duration):
+        end_time = time.monotonic() + duration
+        while time.monotonic() < end_time:
+            run_session(host.port, b"COUNT")
+            time.sleep(0.005)
+
     host.send_signal(signal.SIGSTOP)
+    send_slow_traffic(0.5)  # The guard answers any earlier query.
     send_trigger(host, trigger)
-    # The observer and the guard need no agent, but some time.
-    end_time = time.monotonic() + 2
-    while time.monotonic() < end_time:
-        run_session(host.port, b"COUNT")
-        time.sleep(0.005)
+    send_slow_traffic(2)  # The observer and the guard need no agent, but some time.
     for _ in range(2000):
         run_session(host.port, b"COUNT")
     host.send_signal(signal.SIGCONT)
