@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "platform/child_process.h"
+#include "platform/helper_process.h"
 #include "platform/local_socket.h"
 #include "platform/message_channel.h"
 #include "resources/host_resources.h"
@@ -21,7 +21,7 @@ struct ScreenerLauncher::Process {
   FileDescriptor guard_channel;  // The screener's end, until it has been spawned.
   asio::steady_timer timer;
   std::shared_ptr<ReplicaReservation> reservation{};
-  std::optional<ChildProcess> child{};
+  std::optional<HelperProcess> child{};
   std::unique_ptr<MessageChannel> channel{};
   FileDescriptor standby_guard_channel{};  // Valid until the standby is activated.
   bool is_retired = false;
@@ -133,7 +133,7 @@ Result<> ScreenerLauncher::spawn_process(ProcessList::iterator entry) {
                         {kScreenerGuardDescriptor, guard_channel.get()}}};
   options.waits_for_exec = false;
   TOCSIN_ASSIGN_OR_RETURN(child, ChildProcess::spawn(options));
-  process.reservation->process_id = process.child.emplace(std::move(child)).get_pid();
+  process.reservation->process_id = process.child.emplace(io_context_, std::move(child)).get_pid();
   MessageChannel::Handlers handlers{
       [this](ByteView error) { last_error_ = escape_bytes(error, kMaxReportedErrorBytes); },
       [this, entry](const Error& /*reason*/) { processes_.erase(entry); }};
