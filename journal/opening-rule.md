@@ -89,7 +89,7 @@ that alert in the same way.
 
 **A patched host cannot catch up by bug.** Let witnesses hold the variants v1 to vn of one claim. For each i there is a build on which only vi
 reproduces, and a host learns which build it has only by checking. So any rule that opens before it has checked all n breaks P4 on one of them.
-Saving the refutations would spare a later restart that work. It needs a fingerprint of the replicas' settings and data, and was not built.
+Saving the refutations would spare a later restart that work. It needs a fingerprint of the replicas' settings and data, and was [built later](bug-restart-repeats-refutations.md).
 
 ## Alerts in a newer format
 
