@@ -21,3 +21,8 @@
 | Do not await them | Chosen. With checks of 100 ms, 19 of 20 simulated heals took under 3 s, and one 3.06 s |
 
 With real processes, after the first change alone, the six sites took 2.1 to 21.8 s on an overloaded machine. With both, 12 sites of two seeds took 1.0 to 2.5 s.
+With the final version, six more took 1.6 to 2.2 s.
+
+**Still open.** A tenth of that fleet, killed in an outbreak, opened up to 8.7 s after the restart, against 14.7 s before (one run each, on a machine with other load). The services took
+3.5 to 4.7 s to start, and the gates 2.4 to 4.1 s more. In 2 of 100 simulated restarts at the start of an attack, new relayed forgeries postponed the opening to 3.4 and 3.8 s.
+That host had no reason yet to suspect liars, and each forgery might have been a true alert.

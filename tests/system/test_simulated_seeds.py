@@ -14,6 +14,13 @@ from harness.cluster import BINARY_DIRECTORY
         ("catch_up_cost_follows_the_difference", 72010),
         ("catch_up_cost_follows_the_difference", 72285),
         ("host_with_an_empty_disk_catches_up_among_liars", 73000),
+        pytest.param(
+            "host_with_an_empty_disk_catches_up_among_liars",
+            210,
+            marks=pytest.mark.xfail(
+                strict=False, reason="new relayed forgeries postpone the opening to 3.8 s"
+            ),
+        ),
         *[("previous_committee_expires_after_10_s_of_quorum", seed) for seed in (12, 15, 40, 688)],
     ],
 )
