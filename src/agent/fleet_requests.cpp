@@ -198,6 +198,7 @@ fleet_wire::SelfReport make_self_report(const Agent& agent, std::size_t max_byte
   fleet_wire::SelfReport report;
   report.set_is_catching_up(lease_state == overlay::LeaseState::CatchingUp);
   for (const auto& [name, service] : agent.get_services()) {
+    if (agent.get_policy().is_uninstalled(name)) continue;
     const GuardServiceSettings& settings = service->get_config().guard;
     const FilterCounts filters = service->get_catalog().get_counts();
     fleet_wire::ServiceReport& entry = *report.add_services();
