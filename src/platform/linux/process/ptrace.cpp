@@ -103,6 +103,10 @@ std::optional<TaskEvent> poll_task_event(int process_group_id) {
   return receive_task_event(process_group_id == 0 ? -1 : -process_group_id, WNOHANG);
 }
 
+std::optional<TaskEvent> poll_event_of_task(int task_id) {
+  return receive_task_event(task_id, WNOHANG);
+}
+
 std::optional<TaskEvent> poll_prepared_event(const std::function<void(const TaskEvent&)>& prepare) {
   while (true) {
     siginfo_t info{};

@@ -72,6 +72,8 @@ struct SignalInfo {
 
 // Returns the next event without blocking. process_group_id=0 selects every child and tracee.
 [[nodiscard]] std::optional<TaskEvent> poll_task_event(int process_group_id);
+// Like poll_task_event, for one task.
+[[nodiscard]] std::optional<TaskEvent> poll_event_of_task(int task_id);
 // Like poll_task_event(0). `prepare` runs before a Signal stop is received, while the signal
 // would survive the caller's exit, and before a termination is, which sends the parent's SIGCHLD.
 [[nodiscard]] std::optional<TaskEvent> poll_prepared_event(

@@ -1,5 +1,6 @@
 #include "sandbox/linux/replay/task_table.h"
 
+#include <algorithm>
 #include <csignal>
 
 #include "platform/linux/process/process_control.h"
@@ -14,10 +15,30 @@ std::optional<TaskEvent> TaskTable::poll_event(std::uint64_t generation) {
   return event;
 }
 
+// waitpid returns the newest stopped task. One that spins on a system call can be stopped again at
+// each call, and would starve the older task that it waits for. So while events keep coming, each
+// task is regularly polled by its ID.
+std::optional<TaskEvent> TaskTable::receive_fairly(decltype(&poll_task_event) receive) {
+  constexpr std::size_t kMinRoundIntervalEventCount = 32;
+  if (tasks_.size() > 1 && event_count_ >= std::max(kMinRoundIntervalEventCount, tasks_.size())) {
+    event_count_ = 0;
+    unpolled_ids_ = ordered_ids_;
+  }
+  while (!unpolled_ids_.empty()) {
+    const int task_id = unpolled_ids_.back();
+    unpolled_ids_.pop_back();
+    if (!tasks_.contains(task_id)) continue;
+    if (const auto event = poll_event_of_task(task_id)) return event;
+  }
+  const auto event = receive(init_process_id_);
+  event_count_ = event ? event_count_ + 1 : 0;
+  return event;
+}
+
 std::optional<TaskEvent> TaskTable::receive_event(decltype(&poll_task_event) receive) {
   while (is_init_alive_) {
     const auto event = announced_event_ ? std::exchange(announced_event_, std::nullopt)
-                                        : receive(init_process_id_);
+                                        : receive_fairly(receive);
     if (!event) break;
     if (tasks_.contains(event->task_id)) {
       apply_event(*event);

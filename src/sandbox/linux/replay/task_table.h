@@ -48,6 +48,7 @@ class TaskTable {
 
  private:
   [[nodiscard]] std::optional<TaskEvent> receive_event(decltype(&poll_task_event) receive);
+  [[nodiscard]] std::optional<TaskEvent> receive_fairly(decltype(&poll_task_event) receive);
   void apply_event(const TaskEvent& event);
   void add_task(const TaskEvent& event);
   void remove_task(int task_id);
@@ -57,6 +58,8 @@ class TaskTable {
   std::optional<std::uint64_t> drained_generation_;
   std::map<int, TracedTask> tasks_;
   std::vector<int> ordered_ids_;  // The keys of tasks_.
+  std::vector<int> unpolled_ids_;  // Those that the current round has not polled yet.
+  std::size_t event_count_ = 0;    // Since the last round, or since no event was pending.
   std::map<int, TaskEvent> unannounced_events_;
   std::optional<TaskEvent> announced_event_;
 };
