@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 #include <netinet/udp.h>
 #include <sys/uio.h>
 
@@ -220,6 +221,23 @@ TEST_P(KernelReadCapture, keeps_input_and_its_login_until_the_service_reads_it) 
     EXPECT_EQ(sessions.at(0).replies.at(0), "welcome\n");
     EXPECT_FALSE(sessions.at(0).is_truncated);
   }
+}
+
+// An expected failure; see docs/known-issues.md.
+TEST_F(KernelCapture, keeps_input_until_the_service_splices_it) {
+  attachment_.capture_bytes = 256 << 10;
+  start_attached_service();
+  TestConnection connection = open_connection();
+  connection.client.send_bytes("TRIGGER\n");
+  open_short_connections();
+  std::array<int, 2> ends{};
+  ASSERT_EQ(pipe2(ends.data(), O_CLOEXEC), 0);
+  const std::array pipe = {FileDescriptor(ends[0]), FileDescriptor(ends[1])};
+  const ssize_t length = run_in_cgroup(attachment_.cgroup_directory, [&] {
+    return splice(connection.service.get_descriptor(), nullptr, pipe[1].get(), nullptr, 64, 0);
+  });
+  ASSERT_EQ(length, 8);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(find_session("TRIGGER\n").messages.empty()), "TRIGGER");
 }
 
 TEST_F(KernelCapture, records_input_once_if_the_service_reads_it_in_time) {
