@@ -308,9 +308,9 @@ class FilterCatalog {
   std::set<std::uint64_t> inherited_check_hashes_;
   std::set<AlertId> same_bug_alert_ids_;      // Their proof shows the bug that they showed before.
   std::map<AlertId, FilterKey> lost_alerts_;  // A stored filter names them, and the log does not.
-  bool is_rechecking_ = false;
   std::vector<BugId> resolved_bugs_;  // The guard has their demoted filters until the next update.
   bool has_deferred_update_ = false;
+  bool is_rechecking_ = false;
   asio::steady_timer update_timer_{context_.io_context};
   bool has_replica_failure_ = false;
   std::set<std::string> configured_services_;

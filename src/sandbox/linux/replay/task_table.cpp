@@ -37,8 +37,8 @@ std::optional<TaskEvent> TaskTable::receive_fairly(decltype(&poll_task_event) re
 
 std::optional<TaskEvent> TaskTable::receive_event(decltype(&poll_task_event) receive) {
   while (is_init_alive_) {
-    const auto event = announced_event_ ? std::exchange(announced_event_, std::nullopt)
-                                        : receive_fairly(receive);
+    const auto event =
+        announced_event_ ? std::exchange(announced_event_, std::nullopt) : receive_fairly(receive);
     if (!event) break;
     if (tasks_.contains(event->task_id)) {
       apply_event(*event);

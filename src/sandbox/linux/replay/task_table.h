@@ -57,7 +57,7 @@ class TaskTable {
   bool is_init_alive_ = true;
   std::optional<std::uint64_t> drained_generation_;
   std::map<int, TracedTask> tasks_;
-  std::vector<int> ordered_ids_;  // The keys of tasks_.
+  std::vector<int> ordered_ids_;   // The keys of tasks_.
   std::vector<int> unpolled_ids_;  // Those that the current round has not polled yet.
   std::size_t event_count_ = 0;    // Since the last round, or since no event was pending.
   std::map<int, TaskEvent> unannounced_events_;
