@@ -43,6 +43,40 @@ TEST_F(KernelOpenBugs, held_datagram_survives_hold_timeout) {
   expect_broken_promise(receive_datagram() == "held\n");
 }
 
+TEST_F(KernelOpenBugs, detachment_keeps_the_datagrams_of_a_paused_service) {
+  use_udp();
+  start_attached_service();
+  const int buffer_bytes = 4096;
+  setsockopt(service_socket_.get(), SOL_SOCKET, SO_RCVBUF, &buffer_bytes, sizeof(int));
+  close_gate();
+  TestSocket client = connect_client();
+  constexpr int kCount = 100;
+  for (int count = 0; count < kCount; ++count) send_held_input(client);
+  hooks_->detach_service(kServiceId);
+  int received_count = 0;
+  for (; has_service_input(); ++received_count) receive_datagram();
+  expect_broken_promise(received_count == kCount);
+}
+
+TEST_F(KernelOpenBugs, release_sends_no_syn_cookie_beside_many_earlier_handshakes) {
+  start_attached_service();
+  constexpr int kBacklog = 32;
+  listen(service_socket_.get(), kBacklog);
+  // No handshake ends.
+  run_shell(
+      "nft 'add table ip link; add chain ip link output { type filter hook output priority 0; };"
+      "add rule ip link output tcp sport 7000 drop'");
+  for (int count = 0; count < kBacklog - 2; ++count) connect_client();
+  close_gate();
+  for (int count = 0; count < 10; ++count) connect_client();
+  wait_for_counter(&GuardCounters::held_count, 10);
+  open_gate();
+  run_until(has_empty_queue);
+  // The first column is SyncookiesSent.
+  const Bytes statistics = require_value(read_file("/proc/thread-self/net/netstat"));
+  expect_broken_promise(split_words(split_words(statistics, "\n").at(1), " ").at(1) == "0");
+}
+
 TEST_F(KernelOpenBugs, block_awaits_the_slow_reply_to_a_second_request_in_one_binary_segment) {
   start_attached_service();
   add_exact_filter({"EXPLOIT\n"});
