@@ -218,7 +218,7 @@ def test_agent_raises_its_own_scheduling_groups_only_during_a_check(create_clust
     host.wait_for_filter_count(1)
 
 
-def test_service_runs_between_the_lease_and_screening(create_cluster):
+def test_service_runs_below_the_lease_and_beside_its_first_screener(create_cluster):
     host, _ = start_hosts(create_cluster, [])
     if not host.get_status()["resources"]["can_raise_priority"]:
         pytest.skip("the agent cannot raise its priority")
@@ -233,7 +233,7 @@ def test_service_runs_between_the_lease_and_screening(create_cluster):
         pids = list_helper_pids(host, "tocsin-screener")
         return [pid for pid in pids if Path(f"/proc/{pid}/comm").read_text() == "costlyd\n"]
 
-    assert list_nice_values(wait_until(list_replica_pids)) == {5}
+    assert list_nice_values(wait_until(list_replica_pids)) == {0}
 
 
 def test_priorities_return_to_normal_after_a_filter(create_cluster):
