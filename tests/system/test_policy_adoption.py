@@ -38,6 +38,7 @@ def test_status_warns_while_the_policys_unit_has_another_name(host):
     host.run("service", "adopt", "store", "--apply")
     apply_policy(host, 1, '{ service = "cargo", unit = "store" }')
     host.wait_for_status(lambda status: "service=cargo is not adopted" in str(status["warnings"]))
+    assert host.query("fleet", "status", "--service", "cargo")["totals"]["no_filter_count"] == 1
     host.write_file(
         "/etc/tocsin/tocsin.toml",
         host.config_path.read_text().replace('name = "store"', 'name = "cargo"'),
@@ -57,6 +58,7 @@ def test_uninstalled_unit_is_absent_and_keeps_its_gate(host):
         lambda status: status["serving"] and not status["services"] and not status["warnings"]
     )
     assert "not-found" in host.get_status()["policy"]["absent_units"][0]["reason"]
+    assert host.query("fleet", "status")["totals"]["cannot_verify_count"] == 0
     host.run_shell("mv /run/store.service /etc/systemd/system/; systemctl daemon-reload")
     assert has_restart_policy(host)
     host.run_shell("systemctl start store")
