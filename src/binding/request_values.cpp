@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <charconv>
+#include <utility>
 
 #include "binding/credential_values.h"
 #include "binding/login_commands.h"
@@ -124,6 +125,30 @@ bool is_in_text_lines(ByteView message, ByteRange value) {
          });
 }
 
+// Returns the run of value bytes at `offset`. Runs that are each too short to be a value count as
+// one if delimiters join them, and they mix digits and both cases as a generated password does.
+ByteRange find_value_range(ByteView message, std::size_t offset) {
+  constexpr std::size_t kMinJoinedBytes = 8;
+  constexpr std::size_t kMaxJoinedBytes = 64;
+  const ByteRange first = widen_range(message, {offset, offset + 1}, is_value_byte);
+  std::size_t end = first.end;
+  for (ByteRange run = first; run.size() < kMinValueBytes && run.end - offset <= kMaxJoinedBytes;) {
+    end = run.end;
+    const std::size_t next = std::min(message.find_first_not_of("&=<>,;:'", end), message.size());
+    if (next == message.size() || !is_value_byte(message[next])) break;
+    const ByteRange previous =
+        std::exchange(run, widen_range(message, {next, next + 1}, is_value_byte));
+    if (find_labelled_range(message, previous, run).size() > 0) return first;
+  }
+  const ByteView text = ByteRange{offset, end}.slice(message);
+  const auto is_lower_case = [](char byte) { return byte >= 'a' && byte <= 'z'; };
+  return text.size() >= kMinJoinedBytes && std::ranges::none_of(text, is_high_byte) &&
+                 std::ranges::any_of(text, is_digit) && std::ranges::any_of(text, is_upper_case) &&
+                 std::ranges::any_of(text, is_lower_case)
+             ? ByteRange{offset, end}
+             : first;
+}
+
 void classify_keyword(ByteView message, std::size_t line_begin, RequestValue& value) {
   constexpr std::size_t kMaxHeaderNameBytes = 24;
   if (value.has_credential_label) return;
@@ -169,7 +194,7 @@ void add_message_values(const ReplayScript& script, std::size_t message_index,
       if (message[offset++] == '\n') line_begin = offset;
       continue;
     }
-    const ByteRange range = widen_range(unbound, {offset, offset + 1}, is_value_byte);
+    const ByteRange range = find_value_range(unbound, offset);
     const ByteView text = range.slice(message);
     const ByteRange labelled_range = find_labelled_range(message, previous, range);
     const bool is_labelled = labelled_range.size() > 0;

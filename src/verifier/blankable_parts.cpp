@@ -161,6 +161,9 @@ class PartCollector {
     if (is_new) values_.emplace_back();
     std::ranges::copy(offsets, std::back_inserter(values_[entry->second].offsets));
     values_[entry->second].is_likely_needed |= is_likely_needed(value);
+    values_[entry->second].is_divisible |=
+        is_in_earlier_line(message_index) && !value.has_credential_label &&
+        !value.is_in_login_request && !is_syntax(message, range) && !is_constant_word(text);
   }
 
   // Call it after add_value for each value.
@@ -169,9 +172,11 @@ class PartCollector {
       for (const ByteRange word : list_words(index, {0, messages_[index].size()}))
         add_word(index, word);
     }
-    for (auto& [offsets, is_likely_needed] : values_)
+    for (auto& [offsets, is_likely_needed, is_divisible] : values_) {
+      if (is_likely_needed && is_divisible) parts_.divisible_values.push_back(offsets);
       (is_likely_needed ? parts_.likely_needed_values : parts_.values)
           .push_back(std::move(offsets));
+    }
     for (std::vector<InputOffsets>& words : parts_.compressed_words) std::ranges::sort(words);
     return std::move(parts_);
   }
@@ -180,6 +185,7 @@ class PartCollector {
   struct DistinctValue {
     InputOffsets offsets;
     bool is_likely_needed = false;
+    bool is_divisible = false;
   };
 
   [[nodiscard]] std::vector<ByteRange> list_words(std::size_t message_index,
@@ -196,6 +202,12 @@ class PartCollector {
     return words;
   }
 
+  // Whether the message is one line, and not the last message.
+  [[nodiscard]] bool is_in_earlier_line(std::size_t message_index) const {
+    const ByteView message = messages_[message_index];
+    return message_index + 1 < messages_.size() && message.find('\n') + 1 == message.size();
+  }
+
   bool is_likely_needed(const RequestValue& value) {
     const auto [message_index, range] = value.position;
     const ByteView message = messages_[message_index];
@@ -205,8 +217,7 @@ class PartCollector {
     // RESP writes a length after a dollar sign.
     if (const auto number = binding::parse_decimal(text.substr(text.starts_with('$') ? 1 : 0)))
       return *number <= is_taken_.size();
-    const bool is_one_line = message.find('\n') + 1 == message.size();
-    return (is_earlier_message && is_one_line) || range.end > compressed_offsets_[message_index] ||
+    return is_in_earlier_line(message_index) || range.end > compressed_offsets_[message_index] ||
            is_syntax(message, range) || is_constant_word(text);
   }
 

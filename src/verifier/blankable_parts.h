@@ -19,6 +19,8 @@ struct BlankableParts {
   std::vector<InputOffsets> values;
   // Logins before the last message, commands, constants, and numbers that may be lengths.
   std::vector<InputOffsets> likely_needed_values;
+  // Those of likely_needed_values of which the proof may need only a piece.
+  std::vector<InputOffsets> divisible_values;
   // For each message with the header of a compression format: the short runs of text after it. All
   // are needed, except those of any fields that follow the compressed data.
   std::vector<std::vector<InputOffsets>> compressed_words;

@@ -375,6 +375,8 @@ std::optional<Observation> blank_unneeded_words(
   } else {
     for (const InputOffsets& value : parts.likely_needed_values) blanker.try_blanking(value);
   }
+  if (!blanker.divide_needed_parts(parts.divisible_values, value_limits))
+    replayer.set_has_untried_values(true);
   for (const std::vector<InputOffsets>& words : parts.compressed_words) {
     for (auto word = words.rbegin(); word != words.rend() &&
                                      get_current_time() < value_limits.deadline &&

@@ -21,6 +21,7 @@ using binding::RequestValue;
 // A request can repeat a shorter value of the configuration by chance.
 constexpr std::size_t kMinUnlabelledSecretBytes = 8;
 constexpr std::size_t kMaxValueCount = 64;
+constexpr std::size_t kMaxProbeCount = 8;  // Each costs up to three replays.
 
 Alert replace_script(Alert alert, ReplayScript script) {
   alert.messages = std::move(script.messages);
@@ -76,7 +77,8 @@ bool is_letter(char byte) {
   return binding::is_word_byte(byte) || static_cast<std::uint8_t>(byte) > INT8_MAX;
 }
 
-bool is_string_byte(char byte) { return static_cast<std::uint8_t>(byte) >= ' ' && byte != '"'; }
+bool is_not_control_byte(char byte) { return static_cast<std::uint8_t>(byte) >= ' '; }
+bool is_string_byte(char byte) { return is_not_control_byte(byte) && byte != '"'; }
 
 struct Credential {
   MessageRange position;
@@ -84,6 +86,35 @@ struct Credential {
   bool is_delimited = false;   // In a binary message, its range can include a length or a tag.
   ByteRange labelled_range;
 };
+
+// Whether the service judges the value at `position` before the rest of the last message has
+// arrived, as it does a pipelined login: its replies to the message's start differ with filler.
+bool is_judged_before_exploit(Replayer& replayer, const Alert& alert, const MessageRange& position,
+                              bool is_in_text) {
+  const auto [message_index, range] = position;
+  ReplayScript script = to_script(alert);
+  const ByteView message = alert.messages[message_index];
+  const std::size_t end = is_in_text
+                              ? std::min(message.find('\n', range.end), message.size()) + 1
+                              : binding::widen_range(message, range, is_not_control_byte).end;
+  if (end >= message.size()) return false;
+  replace_bytes(script, message_index, end, message.size() - end, {});
+  ReplayScript blanked = script;
+  replace_bytes(blanked, message_index, range.begin, range.size(),
+                binding::blank_value(range.slice(message)));
+  const Result<ReplayOutcome> outcome = replayer.replay_script(script);
+  if (!outcome || outcome->end != ReplayEnd::Completed) return false;
+  const Result<ReplayOutcome> blanked_outcome = replayer.replay_script(blanked);
+  if (!blanked_outcome || blanked_outcome->replies == outcome->replies) return false;
+  if (count_session_bytes(blanked_outcome->replies) != count_session_bytes(outcome->replies))
+    return true;
+  // Replies of one length may differ only in a time or a nonce.
+  const Result<ReplayOutcome> repeated_outcome = replayer.replay_script(script);
+  return !repeated_outcome || repeated_outcome->replies == outcome->replies;
+}
+
+// Says whether a value of the last message is in a request of its own.
+using PipelinePredicate = std::function<bool(const MessageRange&, bool is_in_text)>;
 
 class Redactor {
  public:
@@ -138,40 +169,29 @@ class Redactor {
   }
 
   // Returns the values that may be passwords. `effects` are those of the script's proof.
-  [[nodiscard]] std::vector<Credential> list_credentials(const ReplayScript& script,
-                                                         std::span<const Effect> effects) const {
+  [[nodiscard]] std::vector<Credential> list_credentials(
+      const ReplayScript& script, std::span<const Effect> effects,
+      const PipelinePredicate& is_pipelined = {}) const {
     std::vector<Credential> credentials;
-    std::optional<bool> has_digest;
     // After kMaxValueCount searches of the code, each further value counts as a secret.
     std::size_t search_count = 0;
-    const auto find_digest = [&] {
-      if (!has_digest) has_digest = binding::has_digest(backend_.list_configuration_texts());
-      return *has_digest;
-    };
-    const auto is_earlier = [&](const MessageRange& position) {
-      return position.message_index + 1 < script.messages.size();
-    };
-    const auto may_be_hashed = [&](const RequestValue& value, ByteView text,
-                                   const MessageRange& position) {
-      // Without a hash, a replica can accept only a password that its code holds.
-      if (value.has_credential_label)
-        return find_digest() || search_count > kMaxValueCount ||
-               !backend_.is_program_constant(text);
-      // Most values that an exploit needs are a part of it, so only evidence of a login counts.
-      return value.is_in_login_request ||
-             (is_earlier(position) && !is_number_sequence(text) && !text.starts_with('/') &&
-              (find_digest() || !backend_.get_settings().seed_data.empty()));
-    };
     const auto add_value = [&](const Session& messages, const RequestValue& value,
                                const MessageRange& position) {
-      const bool may_be_login =
-          value.is_in_login_request || (is_earlier(position) && find_digest());
-      if (!binding::resembles_credential(messages, value, may_be_login)) return;
+      if (!binding::resembles_credential(messages, value, /*may_be_login=*/true)) return;
+      const bool needs_login =
+          !binding::resembles_credential(messages, value, /*may_be_login=*/false);
+      if (needs_login && !value.is_in_login_request && !has_digest()) return;
       const ByteView text = value.position.slice(messages);
       const bool is_searched = ++search_count <= kMaxValueCount;
       if (!value.has_credential_label && is_searched && is_explained(text, effects)) return;
+      // Without a hash, a replica can accept only a password that its code holds.
+      const bool may_be_hashed =
+          value.has_credential_label
+              ? has_digest() || !is_searched || !backend_.is_program_constant(text)
+              : has_login_evidence(script, value, text, position, is_pipelined);
+      if (needs_login && !may_be_hashed) return;
       credentials.push_back(
-          {position, !value.is_name && may_be_hashed(value, text, position),
+          {position, !value.is_name && may_be_hashed,
            value.has_credential_label || value.is_in_text,
            &messages == &script.messages ? value.labelled_range : position.range});
     };
@@ -192,7 +212,8 @@ class Redactor {
 
   // A password can hold delimiters, so `credential` may be only a part of it. No host that needs
   // the withheld part can verify the alert, so this overwrites the rest of its labelled value, or
-  // else of its line or quoted string. Punctuation, a command and words of the build stay.
+  // else of its line or quoted string. Punctuation, a command, small numbers and words of the build
+  // stay.
   void blank_surrounding_text(ReplayScript& script, const Credential& credential) const {
     constexpr std::size_t kMinPublicWordBytes = 4;
     const auto [message_index, position] = credential.position;
@@ -215,8 +236,7 @@ class Redactor {
       const bool is_syntax =
           !is_labelled &&
           (is_command || (word.size() < kMinPublicWordBytes
-                              ? !range.overlaps(field) &&
-                                    (binding::is_decimal(word) || !binding::resembles_token(word))
+                              ? !range.overlaps(field) && binding::is_decimal(word)
                               : ++search_count <= kMaxValueCount && is_public(word)));
       if (is_syntax) continue;
       for (char& byte : std::span(message).subspan(range.begin, range.size()))
@@ -225,6 +245,22 @@ class Redactor {
   }
 
  private:
+  [[nodiscard]] bool has_digest() const {
+    if (!has_digest_) has_digest_ = binding::has_digest(backend_.list_configuration_texts());
+    return *has_digest_;
+  }
+
+  // For an unlabelled value. Most of those that an exploit needs are a part of it.
+  [[nodiscard]] bool has_login_evidence(const ReplayScript& script, const RequestValue& value,
+                                        ByteView text, const MessageRange& position,
+                                        const PipelinePredicate& is_pipelined) const {
+    if (value.is_in_login_request) return true;
+    if (is_number_sequence(text) || text.starts_with('/')) return false;
+    if (position.message_index + 1 < script.messages.size())
+      return has_digest() || !backend_.get_settings().seed_data.empty();
+    return is_pipelined && has_digest() && is_pipelined(position, value.is_in_text);
+  }
+
   // Returns the likely passwords that the script holds as they are, longest first.
   [[nodiscard]] std::vector<ConfigurationValue> list_repeated_secrets(
       const ReplayScript& script, std::span<const ConfigurationValue> values) const {
@@ -294,6 +330,7 @@ class Redactor {
 
   const ReplayBackend& backend_;
   InputRange controlling_range_;
+  mutable std::optional<bool> has_digest_;
 };
 
 // `alert` is proven_alert with placeholders.
@@ -327,7 +364,12 @@ RedactedAlert redact_alert(Replayer& replayer, const Alert& alert, const Bug& bu
 
   bool has_credential = false;
   std::vector<Credential> withheld;
-  for (const Credential& credential : redactor.list_credentials(script, effects)) {
+  std::size_t probe_count = 0;
+  const auto is_pipelined = [&](const MessageRange& position, bool is_in_text) {
+    return withholds_credentials(disclosure) && ++probe_count <= kMaxProbeCount &&
+           is_judged_before_exploit(replayer, alert, position, is_in_text);
+  };
+  for (const Credential& credential : redactor.list_credentials(script, effects, is_pipelined)) {
     const bool is_withheld = disclosure == CredentialDisclosure::Never ||
                              (disclosure == CredentialDisclosure::Auto && credential.may_be_hashed);
     if (is_withheld) {

@@ -16,6 +16,13 @@ TEST(RequestValuesTest, tells_a_name_from_the_password_of_an_account_called_user
   EXPECT_FALSE(list_request_values({{"LOGIN user:kingfisher\n"}}).back().is_name);
 }
 
+TEST(RequestValuesTest, joins_the_short_runs_of_a_generated_password) {
+  EXPECT_EQ(list_request_values({{"GO Kq3:mZt;8Rw&2L x"}}).at(0).position.range,
+            (ByteRange{3, 17}));
+  EXPECT_TRUE(list_request_values({{"GO b=2&c=3&d=4"}}).empty());
+  EXPECT_TRUE(list_request_values({{"GO Op=3&pin=429"}}).at(0).has_credential_label);
+}
+
 TEST(RequestValuesTest, narrows_wide_text) {
   const std::vector<WideText> texts = list_wide_texts({"\xff\xffP\0I\0N\0 \0\x3f\x04"s});
   ASSERT_EQ(texts.size(), 1);

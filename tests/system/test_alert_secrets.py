@@ -3,6 +3,7 @@
 import functools
 import hashlib
 import socket
+import subprocess
 
 import pytest
 
@@ -131,13 +132,53 @@ def test_hashed_password_is_withheld_by_default(start_hosts, password):
 
 @pytest.mark.parametrize(
     "password, part",
-    [(b"Kq3mZt8Rw2=Xn", b"Kq3mZt8Rw2"), (b"8Rw:Kq3mZt;2Lp", b"8Rw")],
-    ids=["assigned", "delimited"],
+    [(b"Kq3mZt8Rw2=Xn", b"Kq3mZt8Rw2"), (b"8Rw:Kq3mZt;2Lp", b"8Rw"), (b"Kq3:mZt;8Rw", b"Kq3")],
+    ids=["assigned", "delimited", "fragmented"],
 )
 def test_hashed_password_is_withheld_across_its_delimiters(start_hosts, password, part):
     (origin,) = start_hosts("password_login.c", [make_hashed_account(password)], "-DIS_HASHED")
     run_session(origin.port, b"LOGIN " + password, TRIGGER)
     assert b"LOGIN " + part not in export_raised_alert(origin)
+
+
+def encode_mqtt_packet(packet_type, text, rest):
+    body = len(text).to_bytes(2, "big") + text + rest
+    return bytes([packet_type, len(body)]) + body
+
+
+def test_mqtt_pipeline_discloses_neither_its_password_nor_its_data(create_cluster, tmp_path):
+    password, card_number = b"Kq3mZt8Rw2Lp5=Xn", b"4539148803436467"
+    password_path, config_path = tmp_path / "passwords", tmp_path / "mosquitto.conf"
+    subprocess.run(["mosquitto_passwd", "-b", "-c", password_path, "sensor", password], check=True)
+    config_path.write_text(
+        f"listener 1883 127.0.0.1\nuser root\npassword_file {password_path}\n"
+        f"plugin {TOY_DIRECTORY / 'mosquitto-parcel.so'}\n"
+    )
+    cluster = create_cluster(1)
+    (host,) = cluster
+    host.add_service(
+        name="broker",
+        listen=host.listen,
+        command=["mosquitto", "-c", str(config_path)],
+        service_port=1883,
+        replica={"files": [str(config_path), str(password_path)]},
+    )
+    cluster.start()
+    wait_for_service(host, lambda status: status["can_verify"])
+    pipeline = encode_mqtt_packet(0x10, b"MQTT", b"\4\xc2\0\x3c\0\0\0\6sensor\0\x10" + password)
+    for payload in (card_number, b"A" * 100):
+        pipeline += encode_mqtt_packet(0x30, b"payments/cards/7", payload)
+    with socket.create_connection(("127.0.0.1", host.port)) as connection:
+        connection.sendall(pipeline)
+        alert = export_raised_alert(host)
+    assert [text for text in (password[:7], card_number[-7:], b"payments") if text in alert] == []
+
+
+def test_alert_omits_the_unneeded_piece_of_an_earlier_request(start_hosts):
+    origin, receiver = start_hosts("password_login.c", [b""] * 2, "-DACCEPTS_DATE")
+    run_session(origin.port, b"SINCE 2026-10-23/4539148803436467", TRIGGER)
+    assert b"8803436467" not in export_raised_alert(origin)
+    wait_for_coverage(receiver)
 
 
 @pytest.mark.parametrize(
