@@ -282,3 +282,18 @@ def test_alert_without_a_login_reports_no_credential(create_cluster, name):
     run_toy_session(toy, host.port, toy.build_trigger())
     host.wait_for_filter_count()
     assert list_credential_warnings(host) == []
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="see docs/known-issues.md")
+def test_alert_omits_a_hashed_password_of_short_words(start_hosts):
+    password = b"cat:dog;owl"
+    (origin,) = start_hosts("password_login.c", [make_hashed_account(password)], "-DIS_HASHED")
+    run_session(origin.port, b"LOGIN " + password, TRIGGER)
+    assert password not in export_raised_alert(origin)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="see docs/known-issues.md")
+def test_alert_omits_short_words_that_the_proof_does_not_need(start_hosts):
+    (origin,) = start_hosts("password_login.c", [b"password " + PASSWORD])
+    run_session(origin.port, b"LOGIN " + PASSWORD + b" Kim Roe", TRIGGER)
+    assert b"Kim Roe" not in export_raised_alert(origin)
