@@ -115,6 +115,10 @@ It needs verdicts on all but 21 of the pending witnesses, and each liar can list
 Only a sample of thousands separates the two, which is the poll. It is slow because each of 128 witnesses asks each host. Signed answers that a site collects once
 would take about 200 kB per site, so perhaps 5 to 10 s. That is a new protocol, which hosts of 0.5.0 cannot answer, and it was not built.
 
+**A shorter share for informed hosts** was tried again for 0.7.0. With 2 s instead of 20, six returning sites opened within 3 s among stalled forgeries, and the simulator's tests of the rule still passed.
+A wholly closed fleet gained nothing, because no host is informed there. With real processes, a restarted host then opened during the transfer of a true 200 kB alert, and a variant ran.
+So it was dropped. `tests/system/test_open_lease_bugs.py` shows both delays.
+
 ## Closures at 50% loss behind full queues
 
 No closure occurred in 150 fresh seeds with 300 hosts, or in 60 with 1,455. So I measured the smallest remaining lease instead.

@@ -310,9 +310,9 @@ class FilterCatalog {
   std::map<AlertId, FilterKey> lost_alerts_;  // A stored filter names them, and the log does not.
   std::vector<BugId> resolved_bugs_;  // The guard has their demoted filters until the next update.
   bool has_deferred_update_ = false;
-  bool is_rechecking_ = false;
   asio::steady_timer update_timer_{context_.io_context};
   bool has_replica_failure_ = false;
+  bool is_rechecking_ = false;
   std::set<std::string> configured_services_;
   std::set<std::string> former_names_;
   std::set<std::string> module_names_;

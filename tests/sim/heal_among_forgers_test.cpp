@@ -39,6 +39,22 @@ TEST_P(HealAmongForgers, sites_serve_within_three_seconds_among_few_forgers_of_o
   expect_sites_to_rejoin("forge-relayed,silent,silent,withhold,withhold,withhold,lie");
 }
 
+// Open bugs, which tests/system/test_open_lease_bugs.py runs.
+
+TEST_P(HealAmongForgers, DISABLED_sites_serve_within_three_seconds_among_stalled_alerts) {
+  expect_sites_to_rejoin("stall-alert");
+}
+
+TEST_P(HealAmongForgers, DISABLED_closed_fleet_serves_within_ten_seconds_among_stalled_alerts) {
+  start_fleet(make_sites({100, 100, 100}));
+  turn_hosts_hostile(90, "stall-alert", [](HostIndex host) { return host > 1; });
+  fleet_->cut_links(6s, [](HostIndex source, HostIndex destination) {
+    return source / 100 != destination / 100;
+  });
+  fleet_->run_for(6s);
+  EXPECT_TRUE(wait_until_serving(10s));
+}
+
 INSTANTIATE_TEST_SUITE_P(Seed, HealAmongForgers, list_seeds(1));
 
 }  // namespace
