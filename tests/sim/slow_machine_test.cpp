@@ -44,6 +44,13 @@ TEST_P(SlowMachine, agent_that_stalls_after_an_alert_closes_no_gate) {
   EXPECT_EQ(fleet_->sum_counter(&Counters::lease_lapse_count), 0);
 }
 
+// An open bug, which tests/system/test_open_lease_bugs.py runs.
+TEST_P(SlowMachine, DISABLED_fleet_whose_agents_wait_for_over_a_second_closes_no_gate) {
+  start_fleet(make_sites({150, 100, 50}));
+  turn_hostile("silent,withhold,garble,lie");
+  EXPECT_EQ(count_closures([](HostIndex /*host*/) { return true; }, 1300ms), 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seed, SlowMachine, list_seeds(1));
 
 }  // namespace

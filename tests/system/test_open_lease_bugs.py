@@ -7,12 +7,13 @@ import pytest
 from harness.cluster import BINARY_DIRECTORY
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a stalled forgery looks like a large true alert")
+@pytest.mark.xfail(raises=AssertionError, reason="journal/ explains why no fix is known")
 @pytest.mark.parametrize(
     "test_name",
     [
         "sites_serve_within_three_seconds_among_stalled_alerts",
         "closed_fleet_serves_within_ten_seconds_among_stalled_alerts",
+        "fleet_whose_agents_wait_for_over_a_second_closes_no_gate",
     ],
 )
 def test_simulation_of_an_open_bug(test_name):
