@@ -49,3 +49,6 @@ So the fix costs a busy service 1 to 2%, and about 6% while every request is cap
 Attaching the tracepoint only under overload would remove the first cost, but lose the first exploit of a burst.
 
 The same profile shows no cheap gain in the effect monitor. Its dispatch, which is the kernel's, was the largest row, and the two cgroup helpers and the hash look-up mostly ran for the other loaders.
+
+The first version also copied a fast upload twice, because its own backlog made it late: a service that only discards 2 GiB took 667 and 968 ms of CPU time instead of 486 and 444.
+A read with over 512 KiB of unread input behind it is now not captured again. Three later pairs took 282, 330 and 282 ms against 273, 319 and 281.

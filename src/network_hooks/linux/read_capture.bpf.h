@@ -11,6 +11,9 @@
 #include <bpf/bpf_tracing.h>
 
 enum { kMaxReadStepCount = 128 };  // Each step copies one record or selects the next buffer.
+// An upload with more unread input is late by its own traffic, and would be copied twice
+// throughout.
+enum { kMaxBacklogBytes = 512 << 10 };
 // MSG_OOB, MSG_PEEK, MSG_TRUNC and MSG_ERRQUEUE. The buffer then does not get the consumed input.
 enum { kSpecialReadFlags = 0x1 | 0x2 | 0x20 | 0x2000 };
 
@@ -77,6 +80,7 @@ int BPF_PROG(check_read, struct sock* socket) {
   // Kernel TLS and Multipath TCP give the service other bytes than the socket has received.
   if (!connection || connection->inet_conn.icsk_ulp_ops) return 0;
   if (!read->attachment_id) {
+    if (connection->rcv_nxt - connection->copied_seq > kMaxBacklogBytes) return 0;
     struct pt_regs registers;
     bpf_probe_read_kernel(&registers, sizeof registers, (void*)bpf_task_pt_regs(task));
     if (!is_plain_read(&registers)) return 0;
