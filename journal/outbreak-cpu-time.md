@@ -41,6 +41,19 @@ The profile is flat, as [before](host-critical-path.md#roofline). A better model
 0.5.0 has no priorities, so other load slows it more. **Where the machine was quiet, it was still a third faster.**
 One hostile drill of 186 hosts under `perf` and heavy load took 5.8 s and closed 12 hosts: variants crashed 91 services before their filters, and each became an origin.
 
+### 1,000 hosts
+
+`tocsin drill --hosts 1000 --deadline 3s` at d2244c07, on another 32-core virtual machine that ran nothing else. Each row is one run, and no other version ran alternately. Times are for 50% / 90% / the last host.
+
+| Drill, seed | CPU steal, % | Filter derived, ms | Saved and enforced, ms | CPU ms: agent; worker; replicas | Result |
+|---|---|---|---|---|---|
+| Plain, 7101 | 0.2 | 238 / 317 / 368 | 277 / 347 / 371 | 4.3; 3.2; 0.9 | Passed |
+| Plain, 7103 | 5.2 | 361 / 462 / 547 | 475 / 534 / 553 | 5.3; 4.5; 1.1 | Passed |
+| `--sites 8 --hostile 0.3 --variants 2000`, 7102 | 1.0 | 299 / 496 / 916 | 389 / 645 / **2,704** | 11.7; 5.1; 2.9 | **Failed: 4 closures** |
+
+So the quiet run took 30% less than 14498a48, and **still more than 0.5.0**. In the hostile run at least one host needed 1.8 s from its derivation to its enforcement.
+That tail and the closures are not traced: the run's records were not kept, and hostile drills of 120 and 150 hosts took at most 0.2 s for that step.
+
 ## Tried or rejected
 
 | Option | Last host with it / without, ms | Decision |
@@ -50,6 +63,8 @@ One hostile drill of 186 hosts under `perf` and heavy load took 5.8 s and closed
 | Default time slices | 491 / 567, 517 / 520, 509 / 494 | No gain. |
 | Those, and no pinning of a replay | 341 / 341, 556 / 495 | No gain. |
 | No audit, only to measure it | **504 / 638, 383 / 425** | The audit's 16 stops cost 10 to 20%. |
+
+At first a postponed offer was polled every 150 ms. One of 20 simulated seeds then delayed the retry of an inconclusive check, so the end of the check now releases it.
 
 I had guessed that the first four would keep caches warm. The fair scheduler never hands a core from a worker straight to its replica while others wait, because both have used their share.
 
