@@ -20,7 +20,7 @@ From the trigger to `alert_raised` on one host: real processes, two shared cores
 | Redis behind `AUTH` | 5 to 6 | 6 | 24.9 (22.8 to 29.4) | 25.6 (20.7 to 34.7) |
 | The same with a pipelined `SET` of JSON | 8 to 9 | 10 | 28.3 (23.2 to 39.8) | 36.8 (25.9 to 43.8) |
 
-In single runs of 64 toy builds, most needed the same number of replays. The largest increases were `interchange-hardened` (3 to 11), `documents-plugin` (13 to 21), `interchange` (6 to 12), `lockers` (10 to 15) and `customs` (7 to 12).
+In single runs of 59 toy builds, most needed the same number of replays. The largest increases were `interchange-hardened` (3 to 11), `documents-plugin` (13 to 21), `interchange` (6 to 12), `lockers` (10 to 15) and `customs` (7 to 12).
 
 One run of `shipments-hardened` gave an alert that its own host refuted. The program before the change did so too, in 1 of 146 runs, against 0 of 160 after it. There the draft's number had no binding,
 probably because the live service and the replica had drawn the same one.
