@@ -52,7 +52,7 @@ One hostile drill of 186 hosts under `perf` and heavy load took 5.8 s and closed
 | `--sites 8 --hostile 0.3 --variants 2000`, 7102 | 1.0 | 299 / 496 / 916 | 389 / 645 / **2,704** | 11.7; 5.1; 2.9 | **Failed: 4 closures** |
 
 So the quiet run took 30% less than 14498a48, and **still more than 0.5.0**. In the hostile run at least one host needed 1.8 s from its derivation to its enforcement.
-That tail and the closures are not traced: the run's records were not kept, and hostile drills of 120 and 150 hosts took at most 0.2 s for that step.
+Smaller drills show that tail on [hosts whose service has crashed](bug-restart-delays-enforcement.md). The closures are not traced.
 
 ## Tried or rejected
 
