@@ -4,7 +4,7 @@
 
 **How it shows.** `tocsin drill --hosts 200 --sites 8 --hostile 0.3 --variants 400 --benign-rate 20` on six cores of a busy machine, seeds 7102 and 7104: the slowest hosts took 2.8 and 2.7 s
 from `filter_derived` to `filter_enforced`. Each of the six hosts that were examined had lost its service to a variant before it had the filter.
-Two reported `service_started` within 32 ms before the enforcement, three earlier and one later. Earlier commits were not run with these options, so it is unknown whether this is new.
+Two reported `service_started` within 32 ms before the enforcement, two earlier and two not before it. Earlier commits were not run with these options, so it is unknown whether this is new.
 
 **Probable cause, not confirmed.** The observer raises its priority only once it has read the update. After a crash it scans the new process at nice 0, behind the checks of all hosts that share its core.
 The guard waits for the loader's work after a restart, which is also at nice 0, and may be the cause instead.

@@ -70,7 +70,7 @@ I had guessed that the first four would keep caches warm. The fair scheduler nev
 
 ## What stands in the way
 
-1. **The audit.** Each system call of the first run is two cold round trips, and a forged session makes 30 to 60. The checkpoint's seccomp filter could select the calls that matter,
+1. **The audit.** Each system call of the first run is two cold round trips, and a forged session makes about 25. The checkpoint's seccomp filter could select the calls that matter,
    but a refusal (`SECCOMP_RET_ERRNO`) outranks `SECCOMP_RET_TRACE`, so refused calls would go unseen. Making `TRACE` or `USER_NOTIF` the default fails open. `SECCOMP_RET_TRAP` is safe, but the tracer and every injection would have
    to hide its signal. Threads that share descriptors would need all stops anyway, so `bookings` and Node would gain nothing. Not built.
 2. **The observer** seizes a process that the supervisor already traced: about 2 ms against 1, with 28 opened files against 6. No single read has 0.1 ms.
