@@ -22,4 +22,6 @@ Found by independent model testers at a488f1a: `flood-from-shared-addresses`, `f
 
 **Later attempts.** Both were measured on a busy machine, showed no gain, and were dropped. Closing the shared replica's connections of waiting probable exploits: `spooler` failed 45 to 244 of 400 sessions, against 38 to 194 without. Never throttling the isolated replicas: `portal` at 250/s failed 319 and 324, against 287 and 323. At 1,000/s the patched `spooler` needs 3.9 of its four cores without an agent, so no core is left to screen every frame.
 
-**Tests.** Expected failures: `flood_holds_service_threads`, `flood_of_masked_variants`, `flood_saturates_shared_replica`.
+[The next attempt](flood-cost.md) cut the cost of a verdict, and tried a window for connections.
+
+**Test.** Expected failure: `flood_holds_service_threads`.

@@ -15,3 +15,5 @@ Found by a model tester at dc084b05. Version 0.4.0 has it too.
 **Limit.** With a 200 ms timer, a flow sustains at most 2,048 datagrams or 256 KiB in each 200 ms. A flow holds 16,384 datagrams or 2 MiB, so a fast one can still lose some during that delay.
 
 **Test.** `test_fast_flow_passes_without_loss`.
+
+The delay was [later shortened](bug-variant-delays-datagram-flow.md).

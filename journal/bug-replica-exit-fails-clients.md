@@ -1,4 +1,4 @@
-# Open: requests that end only a replica time out
+# Requests that end only a replica timed out
 
 Found by a model tester at b78bf57a. Version 0.4.0 has the timeouts too.
 
@@ -8,4 +8,5 @@ Found by a model tester at b78bf57a. Version 0.4.0 has the timeouts too.
 
 **Attempt.** In one build, a crash without a hit counted as no exploit while every bug was covered. Once the verifier had passed one, each further crash counted as an overload. One of 150 requests still timed out. It was not kept: any client could then start skipping with a request that crashes a replica. To keep up, such input would have to pass without any run, which `skip_screening = "never"` and an attack both exclude.
 
-**Test.** Expected failure: `node_replica_exit_fails_clients`.
+**Since 0.7.0** no request is ranked by its content, so these skip screening like any backlog. The script `node_replica_exit_fails_clients` held at 14498a48, and later at four times its rate, in one run each.
+By reading, they still time out with `skip_screening = "never"`, from an attacker's address, or while a bug has no execution filter.
