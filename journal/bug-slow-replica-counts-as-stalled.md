@@ -28,6 +28,7 @@ A patched guard logged the stages of each input that waited for over 0.5 s, and 
 | 433949119 | 6.5 (0) | | 3.1 (0), with fix 1, the priority and the time slices |
 
 Each figure is one run, and the other load varied. Those sessions include the wait for a service's restart.
+Three further seeds, on cores that a test suite shared, had no benign failure and no unexplained crash. Their slowest sessions took 1.9, 3.0 and 10 s, and the last of them missed the deadline with 4.2 s.
 
 **Cost.** Beside a saturated service the first screener gets half of a core instead of a quarter, while input waits for it. First checks still have nine times its weight. The standby starts at that priority too.
 

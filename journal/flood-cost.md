@@ -25,6 +25,9 @@ Together with [two](bug-injection-flood-skips-screening.md) [fixes](bug-unanswer
 
 The cost: each restore reads the process's status twice. The flags and mask of a signal without a handler are no longer restored; they have no effect.
 
+On loaded cores, `flood-sheds-benign-input-untried` held once and failed once (76 of 600), and `flood-saturates-shared-replica` failed twice (159 and 158).
+`flood-skips-screening-of-new-variant` failed twice, each time with a restart after thousands of frames had skipped. Probably the harmless first requests of known addresses spend the budget before a hit shows.
+
 ## A window for connections
 
 An overloaded `portal` collapses: more sessions are open than the replica has threads, so they evict one another and repeat their handshakes.
