@@ -44,10 +44,10 @@ Each column is one run, and **all failed.** A phase has the ms at which 50% / 90
 | Infected after the detection | **1** | **1** | 0 | 0 |
 | Benign requests that timed out | 0 | 0 | 0 | **7** |
 
-The six machines were killed 0.7 to 1.6 s after the trigger, which is after most of their hosts had a filter, and started again 4 s later. Their last gate opened after 24.5 s, which includes the start of 167 agents on eight cores.
-Among 40,000, every honest host saved its filter, but 72 failed the audit or got none, on machines that were still saturated.
+The six machines were killed between 0.15 and 1.6 s after the trigger, and started again 4 s later. Their last gate opened after 24.5 s, which includes the start of 167 agents on eight cores.
+Among 40,000, every honest host saved its filter, but 72 failed the audit or got none. The audit failures that I read were timeouts.
 
-**The changes to the flood gained nothing that these runs can show.** A host computes for 17 ms before and after them, because among hostile peers most of that is refutations.
+**The changes to the flood gained nothing that these runs can show.** A host computes for 17 ms before and after them. Among hostile peers that is probably mostly refutations, which were not separated.
 
 ## Why the last were last
 
@@ -95,7 +95,7 @@ The [twenty drills of 9641a0bc](where-the-time-goes.md#twenty-hostile-drills) to
 
 ## What stands in the way
 
-1. **Eighteen honest hosts share a core with their attackers.** A host computes for 17 ms and its threads wait for 450 to 620. Eighteen times 17 ms is the median time, so only fewer or cheaper refutations can lower it.
-   [The audit](outbreak-cpu-time.md#what-stands-in-the-way) is their largest avoidable part.
+1. **Eighteen honest hosts share a core with their attackers.** A host computes for 17 ms and its threads wait for 450 to 620. Eighteen times 17 ms is the median time, so only less work, above all for refutations, can lower it.
+   [The audit](outbreak-cpu-time.md#what-stands-in-the-way) is the largest known part of a check.
 2. **The tail is one to six machines that cannot keep up.** A late host is hit by a variant, crashes, and becomes an origin, which adds work to that machine. No other host can check for it, since each must see the exploit itself.
 3. **Agents that get no core for over a second close,** because they cannot tell that from a cut within 3 s.
