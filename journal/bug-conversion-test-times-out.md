@@ -14,4 +14,4 @@
   After `umount` of the three, the test passed in 67 s (one run). That share does not explain the whole difference, and the rest was not traced.
 - **After killing a run,** unmount the `bpf` mounts below its temporary directory.
 - **Margin.** Beside the other tests it has taken 128 s, so Tomcat's two tests in `./test` now have the last pass to themselves, with their limits unchanged.
-- **Still open.** A later run of that pass, on an idle machine without pinned programs, had finished only one test after 110 s and was stopped. The two tests that replay on Tomcat are expected failures, not strict. Lead: in the slow run the worker spent most of its time in `ptrace`, reading registers, while the JVM was nearly idle.
+- **Still open.** A later run of that pass, on an idle machine without pinned programs, had finished only one test after 110 s and was stopped. The two tests that replay on Tomcat are expected failures, not strict. Lead: in the slow run the worker spent most of its time in `ptrace`, reading registers, while the JVM was nearly idle. [One defect with that symptom](bug-spinning-task-starves-replica.md) is fixed.

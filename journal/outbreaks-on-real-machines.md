@@ -80,7 +80,16 @@ The slowest site's machine had 36% steal. That run was not repeated after the [f
 
 ## One machine
 
-Real processes: hostile drills of 1,000 hosts at 9f2be351, on a 32-core virtual machine, with random seeds. The wait is that of all virtual CPUs for the host's, during the whole drill.
+Real processes: plain drills of 1,000 hosts on 32 idle cores. Each pair of rows ran alternately on a machine of its own, so the two pairs do not compare exactly.
+
+| Commit | Last host, ms | Mean ms: check; derivation; enforcement |
+|---|---|---|
+| 0.6.0 | 448, 488, 475 | |
+| 14498a48 | 528, 517, 590 | 174 to 193; 99 to 113; 88 to 107 |
+| 0.5.0 | 287, 342, 299 | |
+| a7367887 | 382, 400, 389 | 129 to 154; 61 to 79; 22 to 33 |
+
+Hostile drills of 1,000 hosts at 9f2be351, on a 32-core virtual machine, with random seeds. The wait is that of all virtual CPUs for the host's, during the whole drill.
 
 | Seed | Last host, ms | Closures | Benign timeouts | Slowest benign session, s | CPU wait, s |
 |---|---|---|---|---|---|
